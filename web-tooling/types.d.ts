@@ -71,6 +71,9 @@ interface Responses {
   lan: Lan;
   list: EntryPage;
   missing: Page<MissingEntry>;
+  backups: { backups: Backup[] };
+  "backups/files": { entries: unknown[]; next_cursor: string | null };
+  "backups/lost": LostFiles;
   pins: PinReport;
   "recovery-key": RecoveryKeyState;
   relays: { relays: Relay[] };
@@ -202,6 +205,7 @@ interface Copies {
   size: number;
   file_count: number;
   device_count: number;
+  backups?: Entry[];
   other_entries: (Entry & { reason: "shared_storage" | "retired_device" })[];
   entries: (Entry & { verified: string | null })[];
   uncompared_count?: number;
@@ -223,6 +227,37 @@ interface PinReport {
   missing_bytes: number;
   queued_file_count: number;
   pins: Pin[];
+}
+
+interface Backup {
+  path: string;
+  to: string;
+  host: string;
+  reachable: boolean;
+  state: "current" | "incomplete" | "removed";
+  keep_days: number;
+  file_count: number;
+  byte_count: number;
+  version_count: number;
+  version_bytes: number;
+  damaged_count: number;
+  expiry_suspended: boolean;
+  unaccepted_count: number;
+  problem: string | null;
+  missing: {
+    device: string;
+    reachable: boolean;
+    file_count: number;
+    byte_count: number;
+    since: string;
+    example_paths: string[];
+  }[];
+}
+
+interface LostFiles {
+  total_count: number;
+  byte_count: number;
+  entries: (Entry & { has_older_version: boolean })[];
 }
 
 interface Pin {

@@ -41,7 +41,7 @@ class ArchitectureTest {
           List.of("scan", "mount"),
           List.of("platform", "managed"),
           List.of("content"),
-          List.of("transport"),
+          List.of("transport", "backup"),
           List.of("node"),
           List.of("http"),
           List.of("webdav"),

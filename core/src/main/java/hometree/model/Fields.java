@@ -127,6 +127,18 @@ public final class Fields {
    */
   public static final String LINK_GROUP = "link_group";
 
+  /** On a managed volume, followed by the ID of a backup: its source and retention; binary. */
+  public static final String BACKUP_PREFIX = "backup:";
+
+  /** On a managed volume, followed by the ID of a backup: what its host reports; binary. */
+  public static final String BACKUP_STATE_PREFIX = "backup_state:";
+
+  /**
+   * On a file, followed by the ID of a backup: the managed volume {@link Body#parent} holds the
+   * bytes of {@link Body#contentVersion}. The value is empty.
+   */
+  public static final String BACKUP_COPY_PREFIX = "backup_copy:";
+
   /** On a volume: the record's existence retires the volume, whatever its revisions say. */
   public static final String RETIRED = "retired";
 

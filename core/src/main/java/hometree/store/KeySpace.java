@@ -18,6 +18,8 @@ public enum KeySpace {
   SCAN('S'),
   /** Pins and cache bookkeeping. */
   CONTENT('D'),
+  /** An index of the catalogs of the backups on this device's managed volumes. */
+  BACKUP('B'),
   /** Settings, invitations and client tokens of this device. */
   NODE('N'),
   /** Batches that damage has made inapplicable, and the progress of their salvage. */

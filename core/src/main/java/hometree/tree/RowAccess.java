@@ -1,5 +1,6 @@
 package hometree.tree;
 
+import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
@@ -8,6 +9,8 @@ import hometree.tree.listing.Location;
 import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
 import hometree.tree.order.Bitmaps;
+import hometree.tree.rule.Rule;
+import hometree.tree.structure.DiskLayout;
 import hometree.tree.view.EntryFactory;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -44,6 +47,28 @@ public final class RowAccess {
         contents.subfolders().stream().map(new EntryFactory(state)::createEntry).toList(),
         listing == null ? Bitmaps.EMPTY : listing.rows,
         row -> listing != null && listing.createChild(location, "", row).omitsHidden());
+  }
+
+  /** Returns whether {@code path} is a folder or group whose rule counts copies. */
+  public boolean isSelectedByCopyCount(String path) {
+    Rule rule =
+        switch (new Navigator(state, false).resolvePath(path)) {
+          case Location.OfFolder folder -> folder.node().getDefinition().rule();
+          case Location.OfGroup group -> group.folder().getDefinition().rule();
+          case null, default -> null;
+        };
+    return rule != null && rule.countsCopies();
+  }
+
+  /** Returns the row of the directory that shows {@code row}, which must be in one. */
+  public int findContainerRow(int row) {
+    return state.snapshot.findRow(state.layout.getContainer(row));
+  }
+
+  /** Returns the volume of the disk entry {@code row}, or {@link Id#NONE} if it is on none. */
+  public Id findVolume(int row) {
+    int volume = state.layout.findVolume(state.layout.getContainer(row));
+    return volume == DiskLayout.LOST ? Id.NONE : state.table.getRecordId(volume);
   }
 
   /** Returns whether the own {@code hidden} attribute of {@code row} is true. */

@@ -7,6 +7,7 @@ import hometree.content.cache.ContentKey;
 import hometree.index.ReplicaSnapshot;
 import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.Body;
+import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
@@ -36,6 +37,7 @@ public final class ContentProvider {
   private final ThumbnailCache thumbnails;
   private final ServedChecksums checksums = new ServedChecksums(CHECKSUM_CAPACITY_BYTES);
   volatile Consumer<Id> digestRequester = _ -> {};
+  volatile BackupSource backups = BackupSource.NONE;
 
   ContentProvider(
       Replica replica, LocalFiles localFiles, ContentCache cache, ThumbnailCache thumbnails) {
@@ -62,10 +64,22 @@ public final class ContentProvider {
     }
   }
 
-  /** Opens {@code key} from the cache, or else from its volume. */
-  public ChunkReader openExact(ContentKey key) {
+  /** Opens {@code key} for {@code reader}: from the cache, its volume, or else a backup. */
+  public ChunkReader openExact(ContentKey key, DeviceId reader) {
     CacheLease lease = cache.acquireCompleteLease(key);
-    return lease != null ? new HeldCopyReader(lease) : openAttached(key).reader();
+    try {
+      return lease != null ? new HeldCopyReader(lease) : openAttached(key).reader();
+    } catch (HometreeException e) {
+      ChunkReader copy = backups.openCopy(key, reader);
+      if (copy == null) {
+        throw e;
+      }
+      return copy;
+    }
+  }
+
+  public BackupSource getBackups() {
+    return backups;
   }
 
   /**

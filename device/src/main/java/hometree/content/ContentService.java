@@ -67,6 +67,7 @@ public final class ContentService implements AutoCloseable {
   private final ContentServer server;
   private final PinCopier pinCopier;
   private final PinConfirmer pinConfirmer;
+  private final BackupTransfers backupTransfers;
   private final AbortedTransfers abortedTransfers;
   private volatile ContentSettings settings;
   private Runnable settingsListener = () -> {};
@@ -103,6 +104,7 @@ public final class ContentService implements AutoCloseable {
     server = new ContentServer(provider, throttle);
     pinCopier = new PinCopier(replica, cache, opener);
     pinConfirmer = new PinConfirmer(cache, pinCopier, provider);
+    backupTransfers = new BackupTransfers(replica, localFiles, provider, remoteFiles, pinCopier);
   }
 
   /** Loads the cache in {@code cacheDirectory}, which is created if needed. Starts no thread. */
@@ -169,6 +171,11 @@ public final class ContentService implements AutoCloseable {
     Availability availability = reachability.getVolumeAvailability(entry.volume(), host);
     if (availability != Availability.LOCAL && cache.findComplete(entry.contentVersion()) != null) {
       return Availability.CACHED;
+    }
+    if (availability == Availability.OFFLINE) {
+      availability =
+          reachability.getBackupAvailability(
+              new ContentKey(entry.recordId(), entry.contentVersion(), entry.size()));
     }
     return availability == Availability.LOCAL
         ? availability
@@ -262,6 +269,10 @@ public final class ContentService implements AutoCloseable {
   /** Runs {@code listener} after each later {@link #setSettings}. */
   public synchronized void setSettingsListener(Runnable listener) {
     settingsListener = listener;
+  }
+
+  public BackupTransfers getBackupTransfers() {
+    return backupTransfers;
   }
 
   public AbortedTransfers getAbortedTransfers() {

@@ -281,8 +281,11 @@ final class CopyFallback {
   private Availability getAvailability(ListedFile file) {
     Availability availability =
         reachability.getVolumeAvailability(file.volumeId(), file.volume().host());
-    return availability != Availability.LOCAL && cache.findComplete(file.getKey().version()) != null
-        ? Availability.CACHED
+    if (availability != Availability.LOCAL && cache.findComplete(file.getKey().version()) != null) {
+      return Availability.CACHED;
+    }
+    return availability == Availability.OFFLINE
+        ? reachability.getBackupAvailability(file.getKey())
         : availability;
   }
 

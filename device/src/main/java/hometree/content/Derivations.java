@@ -217,6 +217,15 @@ final class Derivations {
         throw ContentProvider.createChangeFailure(file.getKey());
       }
     }
+    if (cached == null
+        && isOwnerOffline(file)
+        && reachability.getBackupAvailability(file.getKey()) != Availability.OFFLINE) {
+      OpenedFile backup = opener.openNewest(file, 0, deadline);
+      if (ContentKey.of(backup.revision()).equals(file.getKey())) {
+        return thumbnails.renderThumbnail(backup, size);
+      }
+      backup.reader().close();
+    }
     if (cached != null) {
       try {
         return thumbnails.renderThumbnail(cached, size);

@@ -87,6 +87,22 @@ final class FileOpener {
   }
 
   private OpenedFile openSource(ListedFile file, long firstPosition, ReadDeadline deadline) {
+    try {
+      return openOwnerOrCache(file, firstPosition, deadline);
+    } catch (HometreeException e) {
+      ListedFile newest = remoteFiles.resolveNewest(file);
+      ChunkReader backup =
+          e.getCode() == ErrorCode.OWNER_UNREACHABLE
+              ? provider.getBackups().openCopy(newest.getKey(), replica.getDeviceId())
+              : null;
+      if (backup == null) {
+        throw e;
+      }
+      return new OpenedFile(newest.revision(), backup);
+    }
+  }
+
+  private OpenedFile openOwnerOrCache(ListedFile file, long firstPosition, ReadDeadline deadline) {
     if (!localFiles.isAvailableOrBlocked(file.volumeId())) {
       return remoteFiles.openNewest(file, firstPosition, deadline);
     }

@@ -12,6 +12,7 @@ import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.volume.ManagedFlag;
 import hometree.scan.volume.VolumeRegistrar;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -207,6 +208,22 @@ public final class ManagedDirectory {
           }
           return true;
         });
+  }
+
+  /**
+   * Creates {@code directory}, unless it exists, so that other users of the host cannot enter it.
+   */
+  public void createPrivateDirectory(VolumePath directory) {
+    if (readAttributes(directory) == null) {
+      applyChange(new FileChange.CreateDirectory(directory));
+      runOperation(
+          directory,
+          directories -> {
+            // These fail harmlessly on a file system without permissions.
+            File file = directories.openDirectory(directory).getPath().toFile();
+            return file.setExecutable(false, false) && file.setExecutable(true, true);
+          });
+    }
   }
 
   /** Returns the free space of the volume's disk. */

@@ -8,6 +8,7 @@ import hometree.api.access.LoginCodes;
 import hometree.api.access.LoginEndpoints;
 import hometree.api.access.RequestGuard;
 import hometree.api.archive.ArchiveEndpoints;
+import hometree.api.endpoint.BackupEndpoints;
 import hometree.api.endpoint.BundleEndpoints;
 import hometree.api.endpoint.CacheEndpoints;
 import hometree.api.endpoint.ChangeSignal;
@@ -27,6 +28,7 @@ import hometree.api.endpoint.RemoteEndpoints;
 import hometree.api.endpoint.ReportEndpoints;
 import hometree.api.endpoint.RequestMetrics;
 import hometree.api.endpoint.ResourceEndpoints;
+import hometree.api.endpoint.RestoreEndpoints;
 import hometree.api.endpoint.RouteEndpoints;
 import hometree.api.endpoint.StatusEndpoints;
 import hometree.api.endpoint.TreeEndpoints;
@@ -95,6 +97,8 @@ public final class ApiServer implements AutoCloseable {
                 new IdentityEndpoints(node),
                 new ReportEndpoints(node),
                 new PinEndpoints(node),
+                new BackupEndpoints(node),
+                new RestoreEndpoints(node),
                 new CacheEndpoints(node),
                 new VolumeEndpoints(node),
                 new ExclusionEndpoints(node),

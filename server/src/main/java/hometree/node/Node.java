@@ -1,5 +1,7 @@
 package hometree.node;
 
+import hometree.backup.BackupContext;
+import hometree.backup.BackupService;
 import hometree.content.ContentService;
 import hometree.content.MeteredLink;
 import hometree.content.cache.ExcludedContentEvictor;
@@ -82,6 +84,7 @@ public final class Node implements AutoCloseable {
   private final ContentService content;
   private final ExcludedContentEvictor evictor;
   private final PinManager pins;
+  private final BackupService backups;
 
   private Node(Path home, TransportOptions options, Deque<AutoCloseable> resources) {
     this.resources = resources;
@@ -208,6 +211,19 @@ public final class Node implements AutoCloseable {
                 content,
                 engine::isRecovering,
                 new PinHold(meteredLink, volumes.getLocalFiles())));
+    backups =
+        registerForClose(
+            new BackupService(
+                new BackupContext(
+                    replica,
+                    tree,
+                    content,
+                    managedVolumes::findDirectory,
+                    file -> !evictor.selectWithdrawn(List.of(file)).isEmpty(),
+                    () -> !engine.isRecovering() && !devices.isRetired(),
+                    meteredLink::isMetered,
+                    scheduler,
+                    InstantSource.system())));
     startSyncing(Futures.awaitResult(key).getPublicKey());
   }
 
@@ -294,6 +310,10 @@ public final class Node implements AutoCloseable {
 
   public RecoveryService getRecoveryService() {
     return recovery;
+  }
+
+  public BackupService getBackupService() {
+    return backups;
   }
 
   public PinManager getPinManager() {

@@ -271,6 +271,136 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Pins" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/backups:
+    get:
+      summary: The household's backups, and which files have no current copy
+      parameters:
+        - { name: path, in: query, description: Only the backups of this source, schema: { type: string } }
+        - $ref: "#/components/parameters/backupTarget"
+      responses:
+        "200": { $ref: "#/components/responses/Backups" }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Back up a directory or folder, resume its backup, or change its retention
+      x-owner-only: true
+      description: Only the host of the backup may shorten the retention.
+      parameters:
+        - $ref: "#/components/parameters/requiredPath"
+        - { name: to, in: query, required: true, description: The path of a managed volume, schema: { type: string } }
+        - { name: keep_days, in: query, schema: { type: integer, minimum: 1, maximum: 36500, default: 30 } }
+      responses:
+        "200": { $ref: "#/components/responses/Backups" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Stop a backup
+      x-owner-only: true
+      parameters:
+        - $ref: "#/components/parameters/requiredPath"
+        - $ref: "#/components/parameters/backupTarget"
+        - { name: delete_copies, in: query, description: Also delete its copies and versions; only on its host, schema: { type: boolean, default: false } }
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backups/accept:
+    post:
+      summary: On the host of a backup, accept a large overwrite or deletion, so that versions expire again
+      x-owner-only: true
+      parameters:
+        - { name: path, in: query, description: Only the backups of this source, schema: { type: string } }
+        - $ref: "#/components/parameters/backupTarget"
+      responses:
+        "200": { $ref: "#/components/responses/Backups" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backups/verify:
+    post:
+      summary: On the host of a backup, read every copy, and answer at the end
+      x-owner-only: true
+      parameters:
+        - { name: path, in: query, description: Only the backups of this source, schema: { type: string } }
+        - $ref: "#/components/parameters/backupTarget"
+      responses:
+        "200": { $ref: "#/components/responses/Backups" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backups/lost:
+    get:
+      summary: The files of retired devices that no backup or confirmed copy holds
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: A page of the files
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  total_count: { type: integer }
+                  byte_count: { type: integer }
+                  next_cursor: { type: [string, "null"] }
+                  entries:
+                    type: array
+                    items:
+                      allOf:
+                        - $ref: "#/components/schemas/Entry"
+                        - { type: object, properties: { has_older_version: { type: boolean } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backups/files:
+    get:
+      summary: The entries at or below a backed-up path, as they were at one time
+      x-owner-only: true
+      description: A page may be empty although `next_cursor` is not null. Paths are relative to `path`, and repeat if a folder lists namesakes.
+      parameters:
+        - $ref: "#/components/parameters/requiredPath"
+        - $ref: "#/components/parameters/backupTarget"
+        - { name: before, in: query, description: "The time to return to; by default, the present", schema: { type: string, format: date-time } }
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: A page of entries
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  volume: { type: string }
+                  next_cursor: { type: [string, "null"] }
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        path: { type: string }
+                        state: { enum: [exact, outdated, missing, empty_directory] }
+                        id: { type: string }
+                        version: { type: string }
+                        size: { type: integer }
+                        modified: { type: string, format: date-time }
+                        sha256: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backups/content:
+    get:
+      summary: The bytes of an entry of `/v1/backups/files`
+      x-owner-only: true
+      parameters:
+        - { name: volume, in: query, required: true, schema: { type: string } }
+        - { name: id, in: query, required: true, schema: { type: string } }
+        - { name: version, in: query, required: true, schema: { type: string } }
+        - { name: size, in: query, required: true, schema: { type: integer } }
+      responses:
+        "200": { description: The bytes, content: { application/octet-stream: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backups/archive:
+    get:
+      summary: The entries of `/v1/backups/files` as a ZIP file, in which `NOT RESTORED.txt` names any that it lacks
+      x-owner-only: true
+      parameters:
+        - $ref: "#/components/parameters/requiredPath"
+        - $ref: "#/components/parameters/backupTarget"
+        - { name: before, in: query, description: "The time to return to; by default, the present", schema: { type: string, format: date-time } }
+      responses:
+        "200": { description: The archive, content: { application/zip: {} } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/cache:
     get:
       summary: This device's disk limits for content
@@ -1195,6 +1325,7 @@ components:
     cookie: { type: apiKey, in: cookie, name: hometree, description: "Valid only below the path that `/v1/login` returns" }
   parameters:
     path: { name: path, in: query, schema: { type: string } }
+    backupTarget: { name: to, in: query, description: Only the backup on this managed volume, schema: { type: string } }
     requiredPath: { name: path, in: query, required: true, schema: { type: string } }
     id: { name: id, in: query, schema: { $ref: "#/components/schemas/Id" } }
     sort: { name: sort, in: query, schema: { enum: [name, modified, taken, size], default: name } }
@@ -1241,6 +1372,44 @@ components:
       content: { application/json: { schema: { type: object, properties: { fingerprint: { type: [string, "null"] }, announced: { type: array, items: { type: object, properties: { fingerprint: { type: string }, device: { type: string }, device_retired: { type: boolean } } } } } } } }
     FolderId: { description: Done and durable, content: { application/json: { schema: { type: object, properties: { id: { $ref: "#/components/schemas/Id" } } } } } }
     Empty: { description: Done and durable, content: { application/json: { schema: { type: object } } } }
+    Backups:
+      description: The selected backups
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              backups:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    path: { type: string }
+                    to: { type: string }
+                    host: { type: string }
+                    reachable: { type: boolean }
+                    state: { enum: [current, incomplete, removed] }
+                    keep_days: { type: integer }
+                    file_count: { type: integer }
+                    byte_count: { type: integer }
+                    missing_count: { type: integer, description: The files without a current copy }
+                    version_count: { type: integer }
+                    version_bytes: { type: integer }
+                    damaged_count: { type: integer }
+                    expiry_suspended: { type: boolean }
+                    unaccepted_count: { type: integer, description: The overwritten or deleted files that have suspended expiry }
+                    problem: { type: [string, "null"] }
+                    missing:
+                      type: array
+                      items:
+                        type: object
+                        properties:
+                          device: { type: string }
+                          reachable: { type: boolean }
+                          file_count: { type: integer }
+                          byte_count: { type: integer }
+                          since: { type: string, format: date-time }
+                          example_paths: { type: array, items: { type: string } }
     Pins:
       description: The pins
       content:
@@ -1305,6 +1474,7 @@ components:
               - { type: object, properties: { verified: { type: [string, "null"], format: date-time, description: When its owner last hashed all of it } } }
         uncompared_count: { type: integer, description: "In `whereis`: the files of this size that have not been compared with it" }
         uncompared_entries: { type: array, maxItems: 100, description: "The first of those, by ID", items: { $ref: "#/components/schemas/Entry" } }
+        backups: { type: array, description: "In `whereis`, the managed volumes with a current backup", items: { $ref: "#/components/schemas/Entry" } }
         other_entries:
           type: array
           description: Files with this content that add no copy

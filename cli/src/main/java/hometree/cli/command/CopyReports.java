@@ -72,6 +72,13 @@ final class CopyReports {
     if (omittedCount > 0) {
       table.addRow("", "", "and " + Formats.formatCount(omittedCount) + " more", "");
     }
+    for (JsonNode volume : group.path("backups")) {
+      table.addRow(
+          "",
+          volume.path("availability").asText(),
+          "a backup on " + volume.path("path").asText(),
+          "");
+    }
     for (JsonNode entry : group.path("other_entries")) {
       String reason = entry.path("reason").asText().replace('_', ' ');
       table.addRow("", "no copy (" + reason + ")", entry.path("path").asText(), "");

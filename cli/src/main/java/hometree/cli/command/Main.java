@@ -43,6 +43,7 @@ public final class Main {
           GetCommand.class,
           PinCommand.class,
           UnpinCommand.class,
+          BackupCommand.class,
           CacheCommand.class,
           FolderCommand.class,
           ClutterCommand.class,

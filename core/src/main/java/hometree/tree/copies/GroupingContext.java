@@ -145,6 +145,11 @@ public final class GroupingContext {
     return holders;
   }
 
+  /** Returns the holder of the volume {@code volumeRecord}, which is not retired. */
+  Holder getHolder(int volumeRecord) {
+    return Objects.requireNonNull(holdersByVolume.get(volumeRecord));
+  }
+
   /** Returns a digest of the holders of {@code containers} that is equal in another process. */
   byte[] hashHolders(RoaringBitmap containers) {
     ByteWriter writer = new ByteWriter();

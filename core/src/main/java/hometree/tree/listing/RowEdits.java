@@ -6,6 +6,7 @@ import hometree.index.RecordTable;
 import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.tree.column.RowColumns;
+import hometree.tree.copies.BackupCopies;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
@@ -48,6 +49,10 @@ final class RowEdits {
           String key = field.startsWith(Fields.EDGE_PREFIX) ? Fields.EDGE_PREFIX : field;
           AnnotationIndex.addSubjects(
               table, row, field, recordsByField.computeIfAbsent(key, _ -> new RoaringBitmap()));
+        } else if (BackupCopies.isCopyField(field)) {
+          recordsByField
+              .computeIfAbsent(field, _ -> new RoaringBitmap())
+              .add(table.getParentRecord(row));
         }
       } else if (type == RecordType.DIRECTORY && isDirectoryMove(table, row)) {
         movedDirectories.add(table.getRecord(row));

@@ -54,6 +54,20 @@ public record Copies(
     return describeGroups(view, row).getFirst();
   }
 
+  /**
+   * Returns this group with backups, which are confirmed copies, on {@code newDeviceCount} in all.
+   */
+  public Copies withBackups(int newDeviceCount) {
+    return new Copies(
+        size,
+        fileCount,
+        newDeviceCount,
+        isConfirmed || fileCount <= 1,
+        files,
+        sharedFiles,
+        retiredFiles);
+  }
+
   /** Returns the space that all copies but one take. */
   public long getRedundantBytes() {
     return size * Math.max(0, fileCount - 1);

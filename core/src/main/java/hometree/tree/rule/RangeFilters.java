@@ -4,6 +4,7 @@ import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.tree.column.LocalTimes;
+import hometree.tree.copies.BackupCopies;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.order.KeyRangeBitmap;
 import hometree.tree.order.RowOrder;
@@ -11,6 +12,7 @@ import hometree.tree.order.Segments;
 import hometree.tree.rule.Expression.Range;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the filters of numeric ranges. Thread-safe. */
@@ -90,8 +92,9 @@ final class RangeFilters {
   }
 
   static RowFilter createCopiesFilter(CopyGroups groups, Range range) {
+    IntUnaryOperator counter = BackupCopies.createDeviceCounter(groups);
     return RowFilter.ofPredicate(
-        row -> testRange(groups.getDeviceCount(row), range.min(), range.max()) != 0);
+        row -> testRange(counter.applyAsInt(row), range.min(), range.max()) != 0);
   }
 
   /** Returns a filter of a range of keys that calls {@code rowFilter} only for unsealed rows. */

@@ -129,8 +129,10 @@ public final class Rule {
     boolean readsRating = hasKey(Key.RATING);
     boolean readsNote = hasKey(Key.NOTE) || hasKey(Key.TEXT);
     boolean readsDisplayName = hasKey(Key.NAME) || hasKey(Key.TEXT);
+    boolean readsBackups = countsCopies();
     return field ->
         field.equals(Fields.HIDDEN)
+            || (readsBackups && field.startsWith(Fields.BACKUP_COPY_PREFIX))
             || field.startsWith(Fields.EDGE_PREFIX)
             || tagGlobs.stream().anyMatch(glob -> PropertyFilter.matchesTag(glob, field))
             || (readsRating && field.equals(Fields.RATING))
@@ -181,6 +183,11 @@ public final class Rule {
 
   boolean listsDirectories() {
     return listsDirectories;
+  }
+
+  /** Returns whether a term tests the number of devices that hold a file. */
+  public boolean countsCopies() {
+    return hasKey(Key.COPIES);
   }
 
   private boolean hasKey(Key key) {

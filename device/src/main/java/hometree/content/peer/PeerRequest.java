@@ -62,6 +62,10 @@ public record PeerRequest(
         Protocol.BUSY_TIMEOUT);
   }
 
+  public static PeerRequest ofBackupQuery(byte[] query) {
+    return of(FrameType.BACKUP_QUERY, new ByteWriter().writeBytes(query), Protocol.BUSY_TIMEOUT);
+  }
+
   static PeerRequest ofReportVolumes() {
     return of(FrameType.REPORT_VOLUMES, new ByteWriter(), Protocol.BUSY_TIMEOUT);
   }

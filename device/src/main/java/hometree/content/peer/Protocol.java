@@ -41,7 +41,7 @@ public final class Protocol {
   /** The server closes a stream after this long without a request. */
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
-  static final int MAX_REQUEST_BYTES = 256;
+  static final int MAX_REQUEST_BYTES = 16 << 10;
   static final int MAX_RESPONSE_BYTES = 4 << 20;
 
   /** 16 TiB, which keeps chunk indexes within an {@code int}. */
@@ -83,7 +83,9 @@ public final class Protocol {
      */
     VERIFY_CHUNKS,
     /** A content key, whose digest the owner records in the background. The result is empty. */
-    QUEUE_DIGEST
+    QUEUE_DIGEST,
+    /** A query of the catalog of a backup. The result is a page of its files. */
+    BACKUP_QUERY
   }
 
   private Protocol() {}

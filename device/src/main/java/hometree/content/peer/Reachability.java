@@ -6,22 +6,30 @@ import hometree.content.ListedFile;
 import hometree.content.ReadDeadline;
 import hometree.content.Sources;
 import hometree.content.VolumeReport;
+import hometree.content.cache.ContentKey;
 import hometree.index.Household;
+import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Member;
+import hometree.model.RecordKey;
 import hometree.model.Volume;
 import hometree.replica.Replica;
 import hometree.runtime.SystemTaskRunner;
 import hometree.scan.LocalFiles;
 import hometree.scan.ScanProgress;
+import hometree.tree.copies.BackupCopies;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +78,28 @@ public final class Reachability {
     return state.report.absentVolumes().contains(volume) || isSilentSinceRefusal(host, state)
         ? Availability.OFFLINE
         : Availability.ONLINE;
+  }
+
+  /** Returns the best availability among the current backups of {@code key}. Never blocks. */
+  public Availability getBackupAvailability(ContentKey key) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    int row =
+        key.file().isNone() ? RecordTable.NONE : snapshot.findRow(RecordKey.ofEntity(key.file()));
+    Set<Id> volumes =
+        row == RecordTable.NONE ? Set.of() : BackupCopies.findCurrentVolumes(snapshot, row);
+    if (volumes.isEmpty()
+        || !snapshot.getTable().readWinner(row).contentVersion().equals(key.version())) {
+      return Availability.OFFLINE;
+    }
+    Availability best =
+        Collections.min(
+            volumes.stream()
+                .map(id ->
+                    getVolumeAvailability(
+                        id,
+                        Objects.requireNonNull(snapshot.getHousehold().volumes().get(id)).host()))
+                .toList());
+    return best == Availability.LOCAL ? Availability.CACHED : best;
   }
 
   private boolean isSilentSinceRefusal(DeviceId host, HostState state) {

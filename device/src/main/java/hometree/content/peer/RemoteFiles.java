@@ -1,6 +1,7 @@
 package hometree.content.peer;
 
 import hometree.codec.ByteReader;
+import hometree.content.ChunkReader;
 import hometree.content.ListedFile;
 import hometree.content.OpenedFile;
 import hometree.content.ReadDeadline;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Opens files that are not on an attached volume: from the owner, the cache or a holder. */
@@ -81,7 +83,32 @@ public final class RemoteFiles {
     Response response = startSearch(file, deadline).findSource(request, isCached);
     return response == null
         ? Objects.requireNonNull(cached.get())
-        : openResponse(file, response, deadline);
+        : openResponse(file, response, deadline, cache::acquireLease);
+  }
+
+  /** As {@link #openNewest} from the first byte, but the cache is neither read nor filled. */
+  public OpenedFile openUncached(ListedFile file, ReadDeadline deadline) {
+    long readEnd = ChunkRun.alignUp(Math.min(FIRST_READ_BYTES, file.getKey().size()));
+    PeerRequest request =
+        PeerRequest.ofOpenNewest(file.revision(), 0, readEnd, deadline.getBusyDeadline());
+    Response response = startSearch(file, deadline).findSource(request, () -> false);
+    return openResponse(file, Objects.requireNonNull(response), deadline, _ -> null);
+  }
+
+  /** Opens exactly the content version of {@code file}, on any device but not in the cache. */
+  public ChunkReader openExact(ListedFile file, ReadDeadline deadline) {
+    PeerRequest request = PeerRequest.ofOpenExact(file.getKey(), deadline.getBusyDeadline());
+    Response response =
+        Objects.requireNonNull(startSearch(file, deadline).findSource(request, () -> false));
+    return createOpenedFile(
+            file,
+            Protocol.decodePermissions(new ByteReader(response.result())),
+            /* isConfirmedByOwner= */ false,
+            /* mayHideWrites= */ false,
+            null,
+            response.connection(),
+            Duration.ZERO)
+        .reader();
   }
 
   /** Opens the revision of {@code file} if all of its bytes are cached, or else returns null. */
@@ -118,7 +145,11 @@ public final class RemoteFiles {
   }
 
   /** Opens the revision that the owner has named, or from a holder the listed one. */
-  private OpenedFile openResponse(ListedFile listed, Response response, ReadDeadline deadline) {
+  private OpenedFile openResponse(
+      ListedFile listed,
+      Response response,
+      ReadDeadline deadline,
+      Function<ContentKey, @Nullable CacheLease> leases) {
     PeerConnection connection = response.connection();
     try {
       ByteReader result = new ByteReader(response.result());
@@ -129,7 +160,7 @@ public final class RemoteFiles {
       boolean mayHideWrites = isOwner && result.readByte() != 0;
       unlistedRevisions.addRevision(revision, listed.revision());
       ListedFile current = new ListedFile(revision, listed.volumeId(), listed.volume());
-      CacheLease lease = cache.acquireLease(current.getKey());
+      CacheLease lease = leases.apply(current.getKey());
       if (lease != null) {
         lease.setPermissions(permissions);
         if (lease.isComplete()) {

@@ -127,7 +127,7 @@ final class ServerSession {
       }
       case OPEN_EXACT -> {
         ContentKey key = Protocol.decodeKey(request);
-        openFile = new OpenFile(key, provider.openExact(key));
+        openFile = new OpenFile(key, provider.openExact(key, device));
         yield Protocol.encodePermissions(openFile.reader()).toByteArray();
       }
       case DIGEST -> provider.computeDigest(Protocol.decodeKey(request));
@@ -141,6 +141,7 @@ final class ServerSession {
           provider.getThumbnail(
               Protocol.decodeKey(request),
               request.readByte() == 0 ? ThumbnailSize.THUMBNAIL : ThumbnailSize.PREVIEW);
+      case BACKUP_QUERY -> provider.getBackups().answerQuery(request.readBytes(), device);
       case REPORT_VOLUMES -> provider.reportVolumes().encode();
       default -> throw new ProtocolException("frame type " + type + " is not a request");
     };

@@ -21,6 +21,7 @@ import hometree.tree.RuleSummary;
 import hometree.tree.TreeReader;
 import hometree.tree.TreeView;
 import hometree.tree.column.Digests;
+import hometree.tree.copies.BackupCopies;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.report.Copies;
 import hometree.tree.report.DiskUsage;
@@ -113,11 +114,22 @@ public final class ReportEndpoints implements Endpoints {
     TreeView view = node.getTree().getView();
     Entry file = TreeEndpoints.resolveEntry(view, exchange.getQuery());
     Copies copies = Copies.locateFile(view, file);
+    int row = view.getSnapshot().findRow(RecordKey.ofEntity(file.recordId()));
+    List<Entry> backupVolumes =
+        BackupCopies.findGroupVolumes(view.getCopyGroups(), row).stream()
+            .map(volume -> view.resolveId(volume.toString()))
+            .toList();
     String afterId = exchange.getQuery().findString("uncompared_after");
     UncomparedFiles uncompared =
         UncomparedFiles.findFiles(view, file, afterId == null ? null : Id.parse(afterId));
     exchange.sendJson(json -> {
-      writeCopies(json, view.getSnapshot(), copies);
+      writeCopies(
+          json,
+          view.getSnapshot(),
+          backupVolumes.isEmpty()
+              ? copies
+              : copies.withBackups(BackupCopies.countDevices(view.getCopyGroups(), row)));
+      Json.writeObjects(json, "backups", backupVolumes, entryWriter);
       json.writeNumberField("uncompared_count", uncompared.fileCount());
       Json.writeObjects(json, "uncompared_entries", uncompared.files(), entryWriter);
     });

@@ -1,7 +1,7 @@
 // Where the copies of a file are.
 import { getJson, sendJson } from "../core/api.js";
 import { formatCount, formatDate } from "../core/format.js";
-import { buildEntryLink } from "../core/router.js";
+import { buildEntryLink, buildLink } from "../core/router.js";
 import { throttleCalls } from "../core/tasks.js";
 import { createAvailabilityMark } from "../ui/availability.js";
 import { createBadge, createButton, createErrorText, createHint } from "../ui/controls.js";
@@ -107,7 +107,7 @@ async function listUncomparedFiles(copies) {
  * @param {Details["annotated_copies"]} [annotatedCopies]
  */
 export function createCopyList(
-  { entries, other_entries: otherEntries, file_count: fileCount },
+  { entries, other_entries: otherEntries, file_count: fileCount, backups = [] },
   annotatedCopies = [],
 ) {
   /** @param {Entry & {reason?: keyof typeof UNCOUNTED_LABELS, verified?: string | null}} entry */
@@ -139,6 +139,18 @@ export function createCopyList(
     entries.map(createItem),
     hiddenCount > 0 &&
       createElement("li", { class: "hint" }, `and ${formatCount(hiddenCount, "other")}`),
+    backups.map((volume) =>
+      createElement(
+        "li",
+        {},
+        createElement(
+          "a",
+          { class: "grow", href: buildLink("backups") },
+          `A backup on ${volume.path}`,
+        ),
+        createAvailabilityMark(volume),
+      ),
+    ),
     otherEntries.map(createItem),
   );
 }

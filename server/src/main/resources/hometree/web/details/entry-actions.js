@@ -6,6 +6,7 @@ import { openRuleEditor } from "../folders/rule-editor.js";
 import { downloadArchive } from "../preview/archive.js";
 import { downloadFile } from "../preview/content.js";
 import { describeAvailability } from "../ui/availability.js";
+import { openAddBackupDialog } from "../pages/backup-dialogs.js";
 import { createButton } from "../ui/controls.js";
 import { createBox, createElement } from "../ui/dom.js";
 import { getPendingLabel } from "../ui/edit-confirmation.js";
@@ -53,6 +54,9 @@ export function createEntryActions(details, pins, parentPath) {
           icon: "download",
         }),
       type !== "symlink" && createPinButtons(details, pins),
+      type === "directory" &&
+        !IS_PAIRED &&
+        createButton("Back up", () => openAddBackupDialog(path), { icon: "archive" }),
       hasAttributes(details) &&
         createButton("Add to folder", () => openLinkDialog([details]), {
           icon: "newFolder",

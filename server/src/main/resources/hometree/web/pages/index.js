@@ -1,3 +1,4 @@
+import { createBackupsPage } from "./backups.js";
 import { createConflictsPage } from "./conflicts.js";
 import { createDevicesPage } from "./devices.js";
 import { createDuplicatesPage } from "./duplicates.js";
@@ -7,6 +8,7 @@ import { createStoragePage } from "./storage.js";
 
 /** @type {Map<string, (parameters: URLSearchParams, signal: AbortSignal) => HTMLElement>} */
 export const PAGE_FACTORIES = new Map([
+  ["backups", createBackupsPage],
   ["conflicts", createConflictsPage],
   ["devices", createDevicesPage],
   ["duplicates", createDuplicatesPage],

@@ -15,6 +15,7 @@ const PAGES = [
   ["files", "home", "Home"],
   ["devices", "device", "Devices"],
   ["pins", "pin", "Offline"],
+  ["backups", "archive", "Backups"],
   ["storage", "storage", "Storage"],
   ["duplicates", "copy", "Duplicates"],
   ["conflicts", "conflict", "Conflicts"],

@@ -1,0 +1,173 @@
+package hometree.backup;
+
+import hometree.content.Deadline;
+import hometree.managed.ManagedDirectory;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.replica.Futures;
+import hometree.runtime.DiskQueue;
+import hometree.runtime.Job;
+import hometree.runtime.WorkClass;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one backup on its host, in a job of its own, so that a disk that blocks stops no other.
+ * Thread-safe.
+ */
+final class BackupWorker implements AutoCloseable {
+  /** Lets commits coalesce. */
+  private static final Duration COMMIT_DELAY = Duration.ofMillis(20);
+
+  /** A volume is attached within this time after a start. */
+  private static final Duration START_TIME = Duration.ofSeconds(10);
+
+  private final BackupContext context;
+  private final String id;
+  private final Id volume;
+  private final Deadline startEnd = Deadline.after(START_TIME);
+  private final Job job;
+  private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+  private volatile @Nullable OpenBackup open;
+  private volatile boolean isClosed;
+
+  BackupWorker(BackupContext context, Backup backup) {
+    this.context = context;
+    this.id = backup.id();
+    this.volume = backup.volume();
+    job =
+        context
+            .scheduler()
+            .createJob("backing up " + backup.sourcePath(), WorkClass.BLOCKING, this::runOnce);
+    job.signal();
+  }
+
+  /** Requests a run, because the tree has changed. */
+  void signalChange() {
+    job.signalAfter(COMMIT_DELAY);
+  }
+
+  /**
+   * Returns the backup if its catalog is readable, or else null. Waits until {@code deadline} while
+   * the device starts or the catalog is being opened.
+   */
+  @Nullable OpenBackup awaitOpen(Deadline deadline) {
+    while (open == null
+        && !deadline.hasPassed()
+        && (!startEnd.hasPassed() || context.directories().apply(volume) != null)) {
+      job.signal();
+      LockSupport.parkNanos(COMMIT_DELAY.toNanos());
+    }
+    return open;
+  }
+
+  /** Runs {@code command} in the job, and returns its result. */
+  <T> T runCommand(Function<OpenBackup, T> command) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    commands.add(() -> {
+      try {
+        if (!result.isDone()) {
+          result.complete(command.apply(requireOpen()));
+        }
+      } catch (RuntimeException e) {
+        result.completeExceptionally(e);
+        markStale();
+      }
+    });
+    job.signal();
+    try {
+      return Futures.awaitResult(
+          result
+              .orTimeout(DiskQueue.CLIENT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              .exceptionallyCompose(BackupWorker::describeTimeout));
+    } finally {
+      job.signal();
+    }
+  }
+
+  /** Closes the catalog, which the next run opens again. Must be called from the job. */
+  void closeBackup() {
+    OpenBackup closed = open;
+    open = null;
+    if (closed != null) {
+      closed.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    job.close();
+    closeBackup();
+  }
+
+  private static <T> CompletableFuture<T> describeTimeout(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        failure instanceof TimeoutException
+            ? new HometreeException(
+                ErrorCode.OWNER_UNREACHABLE,
+                "the backup is still busy, or its disk does not answer; try again")
+            : failure);
+  }
+
+  private void runOnce() {
+    for (Runnable command = commands.poll(); command != null; command = commands.poll()) {
+      command.run();
+    }
+    Backup backup = Backup.find(context.replica().getSnapshot(), id);
+    if (backup == null
+        || !context.isReady().getAsBoolean()
+        || context.directories().apply(backup.volume()) == null) {
+      closeBackup();
+      job.signalAfter(Duration.ofSeconds(1)); // Plugging in a drive need not write a record.
+      return;
+    }
+    try {
+      job.signalAfter(requireOpen().advanceBackup(backup));
+    } catch (HometreeException e) {
+      markStale();
+      HostReport.read(context.replica().getSnapshot(), backup)
+          .withProblem(e.getMessage())
+          .publishIfChanged(context.replica(), backup);
+      throw e;
+    } catch (RuntimeException e) {
+      markStale();
+      throw e;
+    }
+  }
+
+  private void markStale() {
+    OpenBackup current = open;
+    if (current != null) {
+      current.markStale();
+    }
+  }
+
+  private OpenBackup requireOpen() {
+    Backup backup = Backup.find(context.replica().getSnapshot(), id);
+    ManagedDirectory directory =
+        backup == null ? null : context.directories().apply(backup.volume());
+    if (backup == null || directory == null) {
+      throw new HometreeException(
+          ErrorCode.OWNER_UNREACHABLE,
+          "the backup's volume is not attached; plug in or mount its drive");
+    }
+    OpenBackup current = open;
+    if (current == null || current.isStale()) {
+      if (current != null) {
+        current.close();
+      }
+      current = new OpenBackup(context, backup, directory, job::signal, () -> isClosed);
+      open = current;
+    }
+    return current;
+  }
+}

@@ -1,0 +1,151 @@
+package hometree.backup;
+
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
+import hometree.codec.MalformedDataException;
+import hometree.managed.FileChange;
+import hometree.managed.ManagedDirectory;
+import hometree.managed.StagedFile;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.model.Sha256;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.VolumePath;
+import hometree.store.KeyValueStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link FileHistory} of each file of one backup. It is a sequence of immutable segment files
+ * on the managed volume, each with the new histories of some files and the settings. Confined to
+ * one thread, except for the reads of {@link #index}. After a failed write it must be opened again.
+ */
+final class Catalog {
+  private static final int FORMAT_VERSION = 1;
+  private static final int MIN_COMPACTED_SEGMENTS = 256;
+  private static final int HISTORIES_PER_ALLOWED_SEGMENT = 100;
+  private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9]{12}-[0-9a-f]{8}");
+  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+  final CatalogIndex index;
+  final CatalogState state = new CatalogState();
+  private final ManagedDirectory directory;
+  private final VolumePath path;
+  private final TreeSet<String> segmentNames = new TreeSet<>();
+  private long nextNumber;
+
+  /** Opens the catalog in {@code path}, and brings its index in {@code store} up to date. */
+  Catalog(ManagedDirectory directory, VolumePath path, KeyValueStore store, Id volume) {
+    this.directory = directory;
+    this.path = path;
+    index =
+        new CatalogIndex(
+            store,
+            HexFormat.of()
+                .formatHex(
+                    Sha256.computeDigest((volume + "/" + path).getBytes(StandardCharsets.UTF_8)),
+                    0,
+                    6));
+    directory.listDirectory(
+        path,
+        (name, _) -> {
+          if (SEGMENT_NAME.matcher(name.toString()).matches()) {
+            segmentNames.add(name.toString());
+          }
+        });
+    nextNumber = segmentNames.isEmpty() ? 0 : Long.parseLong(segmentNames.getLast(), 0, 12, 10) + 1;
+    String appliedName = index.loadState(new CatalogState());
+    if (appliedName != null && segmentNames.isEmpty()) {
+      // The directory was deleted, perhaps with the copies, which a scrub finds out.
+      var _ = index.loadState(state);
+      state.scrubbedMillis = 1;
+      state.scrubPosition = Id.NONE;
+      compactSegments();
+    } else if (appliedName != null && segmentNames.contains(appliedName)) {
+      var _ = index.loadState(state);
+      segmentNames.tailSet(appliedName, false).forEach(this::replaySegment);
+    } else {
+      index.clear();
+      segmentNames.forEach(this::replaySegment);
+    }
+  }
+
+  /**
+   * Durably saves {@code histories}, one per file, and the settings. One without spans is removed.
+   */
+  void saveHistories(List<FileHistory> histories) {
+    appendSegment(histories);
+    if (segmentNames.size()
+        > MIN_COMPACTED_SEGMENTS + state.historyCount / HISTORIES_PER_ALLOWED_SEGMENT) {
+      compactSegments();
+    }
+  }
+
+  /** Writes the whole index as new segments, which also replaces any that are damaged. */
+  void compactSegments() {
+    List<FileChange> deletions =
+        segmentNames.stream()
+            .<FileChange>map(name -> new FileChange.Delete(resolveSegment(name)))
+            .toList();
+    segmentNames.clear();
+    index.forEachPage(this::appendSegment);
+    appendSegment(List.of());
+    var _ = directory.applyChanges(deletions);
+  }
+
+  private void appendSegment(List<FileHistory> histories) {
+    // The random part tells a segment from one with its number on a drive that was rolled back.
+    String name =
+        String.format(
+            Locale.ROOT, "%012d-%08x", nextNumber++, ThreadLocalRandom.current().nextInt());
+    ByteWriter writer = state.encodeSettings(new ByteWriter().writeVarint(FORMAT_VERSION));
+    try (StagedFile file = directory.stageFile()) {
+      file.write(
+          ByteBuffer.wrap(writer.writeList(histories, FileHistory::encode).toChecksummedArray()));
+      var _ = file.finish(System.currentTimeMillis());
+      directory.applyChange(new FileChange.Put(file, resolveSegment(name), null));
+    }
+    segmentNames.add(name);
+    index.applySegment(name, histories, state);
+  }
+
+  private void replaySegment(String name) {
+    ByteReader reader;
+    try (InputStream input = Channels.newInputStream(directory.openFile(resolveSegment(name)))) {
+      reader = ByteReader.ofChecksummed(input.readAllBytes());
+    } catch (IOException e) {
+      throw new HometreeException(
+          ErrorCode.STORAGE_FAILURE,
+          "cannot read %s: %s".formatted(resolveSegment(name), e.getMessage()),
+          e);
+    } catch (MalformedDataException e) {
+      LOG.warn(
+          "{} is damaged; its copies stay on the disk, but are not listed", resolveSegment(name));
+      state.scrubbedMillis = 1;
+      return;
+    }
+    if (reader.readVarint() != FORMAT_VERSION) {
+      throw new HometreeException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "a newer hometree wrote " + path + "; upgrade this device");
+    }
+    state.decodeSettings(reader);
+    index.applySegment(name, reader.readList(FileHistory::decode), state);
+  }
+
+  private VolumePath resolveSegment(String name) {
+    return path.resolve(FileName.of(name));
+  }
+}

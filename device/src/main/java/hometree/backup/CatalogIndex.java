@@ -1,0 +1,137 @@
+package hometree.backup;
+
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
+import hometree.model.Id;
+import hometree.store.KeySpace;
+import hometree.store.KeyValueStore;
+import hometree.store.KeyValueStore.Mutation;
+import hometree.tree.column.Names;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The histories of one {@link Catalog} by file, in the device's store. It can be rebuilt from the
+ * catalog's segments. Reads are thread-safe, and one thread writes.
+ */
+final class CatalogIndex {
+  private static final int PAGE_SIZE = 1000;
+
+  private final KeyValueStore store;
+  private final String catalogName;
+
+  CatalogIndex(KeyValueStore store, String catalogName) {
+    this.store = store;
+    this.catalogName = catalogName;
+  }
+
+  /** Loads {@code state} and returns the name of the last applied segment, or null if none was. */
+  @Nullable String loadState(CatalogState state) {
+    byte[] value = store.get(startKey('s').toByteArray());
+    if (value == null) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(value);
+    state.decodeSettings(reader);
+    state.decodeCounts(reader);
+    return reader.readString();
+  }
+
+  @Nullable FileHistory findHistory(Id file) {
+    byte[] value = store.get(encodeFileKey(file));
+    return value == null ? null : FileHistory.decode(new ByteReader(value));
+  }
+
+  /** Returns the next histories after the file {@code position}; none at the end. */
+  List<FileHistory> listAfter(Id position) {
+    List<FileHistory> page = new ArrayList<>();
+    store.scan(
+        startKey('f').toByteArray(),
+        encodeFileKey(position.next()),
+        (_, value) ->
+            page.add(FileHistory.decode(new ByteReader(value))) && page.size() < PAGE_SIZE);
+    return page;
+  }
+
+  /** Passes all histories to {@code action}, which may change them. */
+  void forEachPage(Consumer<List<FileHistory>> action) {
+    for (List<FileHistory> page = listAfter(Id.NONE);
+        !page.isEmpty();
+        page = listAfter(page.getLast().file())) {
+      action.accept(page);
+    }
+  }
+
+  /** Returns whether a copy has {@code currentPath}, in any letter case or Unicode form. */
+  boolean isPathTaken(String currentPath) {
+    return store.get(encodePathKey(currentPath)) != null;
+  }
+
+  /** Applies the {@code histories} of a segment, and counts them in {@code state}. */
+  void applySegment(String segmentName, List<FileHistory> histories, CatalogState state) {
+    List<Mutation> removals = new ArrayList<>();
+    List<Mutation> additions = new ArrayList<>();
+    for (FileHistory history : histories) {
+      FileHistory replaced = findHistory(history.file());
+      state.countHistory(replaced, -1);
+      state.countHistory(history, 1);
+      streamPathKeys(replaced).forEach(key -> removals.add(new Mutation(key, null)));
+      streamPathKeys(history).forEach(key -> additions.add(new Mutation(key, new byte[0])));
+      ByteWriter value = new ByteWriter();
+      FileHistory.encode(value, history);
+      additions.add(
+          new Mutation(
+              encodeFileKey(history.file()),
+              history.spans().isEmpty() ? null : value.toByteArray()));
+    }
+    ByteWriter value =
+        state.encodeCounts(state.encodeSettings(new ByteWriter())).writeString(segmentName);
+    additions.add(new Mutation(startKey('s').toByteArray(), value.toByteArray()));
+    removals.addAll(additions);
+    store.write(removals, false);
+  }
+
+  /** The state goes first, so that a crash leaves an index that is cleared again. */
+  void clear() {
+    List<Mutation> removals =
+        new ArrayList<>(List.of(new Mutation(startKey('s').toByteArray(), null)));
+    while (!removals.isEmpty()) {
+      store.write(removals, false);
+      byte[] lastKey = removals.getLast().key();
+      byte[] prefix = KeySpace.BACKUP.startKey().writeString(catalogName).toByteArray();
+      byte[] startKey = Arrays.equals(lastKey, startKey('s').toByteArray()) ? prefix : lastKey;
+      removals.clear();
+      store.scan(
+          prefix,
+          startKey,
+          (key, _) -> removals.add(new Mutation(key, null)) && removals.size() < PAGE_SIZE);
+    }
+  }
+
+  private Stream<byte[]> streamPathKeys(@Nullable FileHistory history) {
+    return Stream.ofNullable(history)
+        .flatMap(each -> each.copies().stream())
+        .map(Copy::currentPath)
+        .filter(path -> !path.isEmpty())
+        .map(this::encodePathKey);
+  }
+
+  private byte[] encodeFileKey(Id file) {
+    byte[] id =
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(file.stream()).putLong(file.sequence()).array();
+    return startKey('f').writeRaw(id, 0, id.length).toByteArray();
+  }
+
+  private byte[] encodePathKey(String path) {
+    return startKey('p').writeString(Names.foldText(path)).toByteArray();
+  }
+
+  private ByteWriter startKey(char tag) {
+    return KeySpace.BACKUP.startKey().writeString(catalogName).writeByte(tag);
+  }
+}

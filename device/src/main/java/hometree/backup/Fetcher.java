@@ -1,0 +1,371 @@
+package hometree.backup;
+
+import hometree.content.Availability;
+import hometree.content.ChunkReader;
+import hometree.content.MeteredLink;
+import hometree.content.OpenedFile;
+import hometree.content.cache.ChunkRun;
+import hometree.managed.StagedFile;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.model.Revision;
+import hometree.model.Volume;
+import hometree.runtime.WorkClass;
+import hometree.tree.Entry;
+import hometree.tree.copies.Fingerprint;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Downloads the files that a backup lacks into staged files. Each source volume has its own queue
+ * and threads, so one that is slow or blocks delays only its own files. Thread-safe.
+ */
+final class Fetcher implements AutoCloseable {
+  /** The staged bytes of {@code revision}, whose copy has no paths yet. */
+  record Download(Revision revision, Copy copy, StagedFile file) {}
+
+  private static final int THREADS_PER_VOLUME = 8;
+  private static final int MAX_WAITING_DOWNLOADS = 2048;
+
+  /** Left free, so that the catalog can still be written. */
+  private static final long RESERVED_BYTES = 4 << 20;
+
+  /** A file with this many copies of the last day, such as a log, is copied once an hour. */
+  private static final int MAX_PROMPT_COPIES = 16;
+
+  private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
+
+  private static final class VolumeQueue {
+    final IdSet pending = new IdSet();
+    final IdSet failed = new IdSet();
+    int threadCount;
+    boolean isOnline;
+    Duration retryDelay = MIN_RETRY_DELAY;
+    long retryNanos;
+    String problem = "";
+  }
+
+  private final BackupContext context;
+  private final CopyStore store;
+  private final Runnable onProgress;
+
+  // Guarded by this.
+  private final Map<Id, VolumeQueue> queues = new HashMap<>();
+  private final List<Download> downloads = new ArrayList<>();
+
+  /** The files from the start of their download until {@link #finishDownloads}. */
+  private final Set<Id> activeFiles = new HashSet<>();
+
+  private final Set<Id> repeatedFiles = new HashSet<>();
+  private volatile long usableBytes;
+  private volatile boolean isClosed;
+
+  Fetcher(BackupContext context, CopyStore store, Runnable onProgress) {
+    this.context = context;
+    this.store = store;
+    this.onProgress = onProgress;
+  }
+
+  synchronized void addFile(FileHistory history) {
+    queues.computeIfAbsent(history.volume(), _ -> new VolumeQueue()).pending.addId(history.file());
+  }
+
+  /** Returns whether any file is waiting, also one that has failed. */
+  synchronized boolean hasFiles() {
+    return !queues.isEmpty() || !activeFiles.isEmpty();
+  }
+
+  /** Returns why a file of a reachable volume has failed, or the empty string. */
+  synchronized String getProblem() {
+    return queues.values().stream()
+        .map(queue -> queue.problem)
+        .filter(text -> !text.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Starts the threads that are missing, and retries the files whose delay has passed. */
+  void startDownloads() {
+    boolean hasWork;
+    synchronized (this) {
+      queues
+          .values()
+          .removeIf(
+              queue -> queue.threadCount == 0 && queue.pending.isEmpty() && queue.failed.isEmpty());
+      hasWork =
+          queues.values().stream().anyMatch(queue -> !queue.pending.isEmpty() || isRetryDue(queue));
+    }
+    if (hasWork) {
+      usableBytes = store.getDirectory().readUsableBytes();
+    }
+    Map<Id, Volume> volumes = context.replica().getSnapshot().getHousehold().volumes();
+    synchronized (this) {
+      queues.forEach((id, queue) -> {
+        Volume volume = volumes.get(id);
+        boolean isOnline = volume != null && !context.content().isOffline(id, volume.host());
+        boolean hasReturned = isOnline && !queue.isOnline;
+        if (!queue.failed.isEmpty() && (hasReturned || isRetryDue(queue))) {
+          queue.failed.moveTo(queue.pending);
+          queue.retryDelay =
+              hasReturned
+                  ? MIN_RETRY_DELAY
+                  : Collections.min(List.of(queue.retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
+        }
+        queue.isOnline = isOnline;
+        if (!isOnline) {
+          queue.problem = "";
+        }
+        boolean isHeld =
+            context.isMetered().getAsBoolean()
+                && volume != null
+                && !volume.host().equals(context.replica().getDeviceId());
+        if (isHeld || queue.problem.equals(MeteredLink.HOLD_REASON)) {
+          queue.problem = isHeld ? MeteredLink.HOLD_REASON : "";
+        }
+        for (long count =
+                isHeld ? 0 : Math.min(isOnline ? THREADS_PER_VOLUME : 1, queue.pending.getCount());
+            queue.threadCount < count; ) {
+          queue.threadCount++;
+          context.scheduler().getExecutor(WorkClass.BLOCKING).execute(() -> runQueue(queue));
+        }
+      });
+    }
+  }
+
+  synchronized List<Download> takeDownloads() {
+    List<Download> taken = List.copyOf(downloads);
+    downloads.clear();
+    return taken;
+  }
+
+  /** Releases {@code taken}, and retries later those that the catalog still lacks. */
+  void finishDownloads(List<Download> taken, String problem) {
+    for (Download download : taken) {
+      download.file().close();
+      Id file = download.revision().key().subject();
+      FileHistory history = store.catalog.index.findHistory(file);
+      synchronized (this) {
+        activeFiles.remove(file);
+        boolean isRepeated = repeatedFiles.remove(file);
+        if (history != null && history.needsCopy()) {
+          addFile(history);
+          if (!isRepeated) {
+            VolumeQueue queue = Objects.requireNonNull(queues.get(history.volume()));
+            queue.pending.removeId(file);
+            recordFailure(queue, file, problem);
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    takeDownloads().forEach(download -> download.file().close());
+  }
+
+  private boolean isRetryDue(VolumeQueue queue) {
+    return queue.pending.isEmpty()
+        && context.scheduler().getMonotonicNanos() - queue.retryNanos >= 0;
+  }
+
+  private void runQueue(VolumeQueue queue) {
+    try {
+      for (Id file = takeFile(queue); file != null; file = takeFile(queue)) {
+        Download download = null;
+        String problem = null;
+        try {
+          FileHistory history = store.catalog.index.findHistory(file);
+          if (history != null && history.needsCopy()) {
+            problem = "";
+            download = isFetchable(history, queue) ? fetchFile(file, queue) : null;
+          }
+        } catch (HometreeException e) {
+          // A change or a deletion is about to be listed.
+          boolean isOutdated =
+              e.getCode() == ErrorCode.REVISION_CHANGED || e.getCode() == ErrorCode.NOT_FOUND;
+          problem = isOutdated ? "" : describeFile(file) + ": " + e.getMessage();
+        } finally {
+          recordOutcome(queue, file, download, problem);
+        }
+      }
+    } finally {
+      synchronized (this) {
+        queue.threadCount--;
+      }
+      onProgress.run();
+    }
+  }
+
+  private synchronized @Nullable Id takeFile(VolumeQueue queue) {
+    while (!isClosed && downloads.size() < MAX_WAITING_DOWNLOADS && !queue.pending.isEmpty()) {
+      Id file = queue.pending.takeFirst();
+      if (activeFiles.add(file)) {
+        return file;
+      }
+      repeatedFiles.add(file);
+    }
+    return null;
+  }
+
+  /** Without {@code download} and {@code problem}, the file needs no copy. */
+  private synchronized void recordOutcome(
+      VolumeQueue queue, Id file, @Nullable Download download, @Nullable String problem) {
+    if (download != null && !isClosed) {
+      downloads.add(download);
+      if (queue.failed.isEmpty()) {
+        queue.problem = "";
+      }
+      onProgress.run();
+      return;
+    }
+    if (download != null) {
+      download.file().close();
+    }
+    activeFiles.remove(file);
+    if (repeatedFiles.remove(file)) {
+      queue.pending.addId(file);
+    } else if (problem != null) {
+      recordFailure(queue, file, problem);
+    }
+  }
+
+  private void recordFailure(VolumeQueue queue, Id file, String problem) {
+    queue.failed.addId(file);
+    queue.retryNanos =
+        context.scheduler().getMonotonicNanos()
+            + (queue.isOnline ? queue.retryDelay : MAX_RETRY_DELAY).toNanos();
+    if (queue.isOnline
+        && !problem.isEmpty()
+        && (queue.problem.isEmpty() || queue.failed.getCount() == 1)) {
+      queue.problem = problem;
+    }
+  }
+
+  private boolean isFetchable(FileHistory history, VolumeQueue queue) {
+    long nowMillis = context.clock().millis();
+    List<Long> ages =
+        history.copies().stream()
+            .filter(copy -> !copy.isDamaged())
+            .map(copy -> Math.abs(nowMillis - copy.copiedMillis()))
+            .filter(age -> age < Retention.DAY_MILLIS)
+            .toList();
+    if (ages.size() >= MAX_PROMPT_COPIES
+        && Collections.min(ages) < Duration.ofHours(1).toMillis()) {
+      return false;
+    }
+    if (isOnline(queue)) {
+      return true;
+    }
+    Entry entry = context.tree().getBackgroundView().findById(history.file());
+    return entry != null && context.content().getAvailability(entry) != Availability.OFFLINE;
+  }
+
+  private synchronized boolean isOnline(VolumeQueue queue) {
+    return queue.isOnline;
+  }
+
+  private String describeFile(Id file) {
+    Entry entry = context.tree().getBackgroundView().findById(file);
+    return "cannot copy " + (entry == null ? file : entry.path());
+  }
+
+  private Download fetchFile(Id file, VolumeQueue queue) {
+    OpenedFile source = context.content().getBackupTransfers().openOriginal(file, isOnline(queue));
+    try (ChunkReader reader = source.reader()) {
+      Revision revision = source.revision();
+      long size = revision.body().size();
+      requireSpace(size);
+      StagedFile staged = store.getDirectory().stageFile();
+      try {
+        int[] checksums = copyBlocks(reader, size, staged);
+        byte[] digest = staged.finish(revision.body().modifiedMillis());
+        byte[] recorded =
+            Fingerprint.findSha256(
+                context.replica().getSnapshot(), file, revision.contentVersion());
+        if (recorded != null && !Arrays.equals(recorded, digest)) {
+          // The owner gives the file a new content version if it agrees.
+          var _ = context.content().verifyDigest(file, "it");
+          throw new HometreeException(
+              ErrorCode.DAMAGED_DATA, "its bytes differ from its recorded SHA-256");
+        }
+        return new Download(
+            revision,
+            new Copy(
+                revision.contentVersion(),
+                size,
+                revision.body().modifiedMillis(),
+                reader.getPermissions(),
+                HexFormat.of().formatHex(digest),
+                checksums,
+                context.clock().millis(),
+                "",
+                "",
+                false),
+            staged);
+      } catch (RuntimeException e) {
+        staged.close();
+        throw e;
+      }
+    }
+  }
+
+  /** Asks the disk only when the bytes since the last answer may have used up the space. */
+  private void requireSpace(long size) {
+    long remaining;
+    synchronized (this) {
+      usableBytes = usableBytes - size;
+      remaining = usableBytes;
+    }
+    if (remaining < RESERVED_BYTES) {
+      long usable = store.getDirectory().readUsableBytes();
+      usableBytes = usable - size;
+      if (usable - size < RESERVED_BYTES) {
+        throw new HometreeException(
+            ErrorCode.STORAGE_FAILURE,
+            "it has %d bytes, and the managed volume's disk is full; free space there"
+                .formatted(size));
+      }
+    }
+  }
+
+  private int[] copyBlocks(ChunkReader reader, long size, StagedFile staged) {
+    int[] checksums = new int[Math.toIntExact(Math.ceilDiv(size, Copy.BLOCK_BYTES))];
+    CRC32C checksum = new CRC32C();
+    for (long position = 0; position < size; ) {
+      if (isClosed) {
+        throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "the backup has stopped");
+      }
+      ChunkRun run = reader.read(position, ChunkRun.alignUp(size));
+      staged.write(
+          ByteBuffer.wrap(
+              run.data(), (int) (position - run.position()), (int) (run.getEnd() - position)));
+      while (position < run.getEnd()) {
+        int count =
+            (int) Math.min(run.getEnd() - position, Copy.BLOCK_BYTES - position % Copy.BLOCK_BYTES);
+        checksum.update(run.data(), (int) (position - run.position()), count);
+        checksums[(int) (position / Copy.BLOCK_BYTES)] = (int) checksum.getValue();
+        position += count;
+        if (position % Copy.BLOCK_BYTES == 0) {
+          checksum.reset();
+        }
+      }
+    }
+    return checksums;
+  }
+}

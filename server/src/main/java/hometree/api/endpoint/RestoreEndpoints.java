@@ -1,0 +1,214 @@
+package hometree.api.endpoint;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import hometree.backup.BackupService;
+import hometree.backup.RestoredFile;
+import hometree.content.BackupTransfers;
+import hometree.content.ContentHandle;
+import hometree.content.cache.ContentKey;
+import hometree.http.ContentSender;
+import hometree.http.Endpoints;
+import hometree.http.Exchange;
+import hometree.http.Json;
+import hometree.http.Query;
+import hometree.http.Route;
+import hometree.http.Timestamps;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.node.Node;
+import hometree.runtime.HeapShare;
+import hometree.runtime.ResourceBudget;
+import hometree.tree.column.Names;
+import hometree.tree.name.TreePaths;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.attribute.FileTime;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists and sends the files of a backup as they were at one time. */
+public final class RestoreEndpoints implements Endpoints {
+  private static final String REPORT_NAME = "NOT RESTORED.txt";
+  private static final int MAX_REPORTED_FILES = 10_000;
+
+  /** A ZIP file ends with a list of its entries, which is held in memory. */
+  private static final long MAX_ARCHIVE_FILES =
+      ResourceBudget.PROCESS.getShareBytes(HeapShare.JOBS) / 2048;
+
+  private final BackupService backups;
+  private final BackupTransfers transfers;
+
+  public RestoreEndpoints(Node node) {
+    backups = node.getBackupService();
+    transfers = node.getContentService().getBackupTransfers();
+  }
+
+  @Override
+  public List<Route> getRoutes() {
+    return Stream.of(
+            Route.of("GET", "/v1/backups/files", this::sendFiles)
+                .withParameters("path", "to", "before", "cursor"),
+            Route.of("GET", "/v1/backups/content", this::sendContent)
+                .withParameters("volume", "id", "version", "size"),
+            Route.of("GET", "/v1/backups/archive", this::sendArchive)
+                .withParameters("path", "to", "before"))
+        .map(route -> route.withRequiredRole(Route.Role.OWNER))
+        .toList();
+  }
+
+  private void sendFiles(Exchange exchange) throws IOException {
+    BackupService.RestorePage page =
+        listFiles(exchange.getQuery(), exchange.getQuery().findString("cursor"));
+    exchange.sendJson(json -> {
+      json.writeStringField("volume", page.volume().toString());
+      json.writeStringField("next_cursor", page.nextCursor());
+      Json.writeObjects(json, "entries", page.files(), RestoreEndpoints::writeFile);
+    });
+  }
+
+  private static void writeFile(JsonGenerator json, RestoredFile file) throws IOException {
+    json.writeStringField("path", file.path());
+    json.writeStringField("state", file.state().name().toLowerCase(Locale.ROOT));
+    json.writeStringField("id", file.key().file().toString());
+    if (!file.key().version().isNone()) {
+      json.writeStringField("version", file.key().version().toString());
+      json.writeNumberField("size", file.key().size());
+      json.writeStringField("modified", Timestamps.formatInstant(file.modifiedMillis()));
+      json.writeStringField("sha256", file.sha256());
+    }
+  }
+
+  private void sendContent(Exchange exchange) throws IOException {
+    Query query = exchange.getQuery();
+    String size = query.requireString("size");
+    if (!size.matches("[0-9]{1,13}")) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST, "size is \"%s\": expected a number of bytes".formatted(size));
+    }
+    ContentKey key =
+        new ContentKey(
+            Id.parse(query.requireString("id")),
+            Id.parse(query.requireString("version")),
+            Long.parseLong(size));
+    try (ContentHandle handle =
+        transfers.openCopy(
+            Id.parse(query.requireString("volume")), key, "the backup of " + key.file())) {
+      exchange.getResponseHeaders().put("Content-Length", key.size());
+      exchange
+          .getResponseHeaders()
+          .put(ContentSender.PERMISSIONS_HEADER, Integer.toOctalString(handle.getPermissions()));
+      OutputStream body = exchange.openBody(200, "application/octet-stream");
+      handle.transferTo(0, exchange.isHead() ? 0 : key.size(), body);
+    }
+  }
+
+  private void sendArchive(Exchange exchange) throws IOException {
+    Query query = exchange.getQuery();
+    List<BackupService.RestorePage> pages = new ArrayList<>(List.of(listFiles(query, null)));
+    long fileCount = pages.getLast().files().size();
+    while (pages.getLast().nextCursor() != null) {
+      pages.add(listFiles(query, pages.getLast().nextCursor()));
+      fileCount += pages.getLast().files().size();
+      if (fileCount > MAX_ARCHIVE_FILES) {
+        throw new HometreeException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "an archive has at most %d files on this device: restore a subdirectory, or use `hometree backup restore`"
+                .formatted(MAX_ARCHIVE_FILES));
+      }
+    }
+    List<String> names = TreePaths.splitPath(query.requireString("path"));
+    exchange
+        .getResponseHeaders()
+        .put(
+            "Content-Disposition",
+            ContentSender.formatDisposition(
+                (names.isEmpty() ? "hometree" : names.getLast()) + ".zip", true));
+    OutputStream body = exchange.openBody(200, "application/zip");
+    if (!exchange.isHead()) {
+      writeArchive(pages, new ZipOutputStream(body));
+    }
+  }
+
+  private void writeArchive(List<BackupService.RestorePage> pages, ZipOutputStream archive)
+      throws IOException {
+    archive.setLevel(Deflater.NO_COMPRESSION);
+    Set<String> takenPaths = new HashSet<>(Set.of(Names.foldText(REPORT_NAME)));
+    List<String> problems = new ArrayList<>();
+    for (BackupService.RestorePage page : pages) {
+      for (RestoredFile file : page.files()) {
+        String path = file.path().replace('\\', '_');
+        for (int number = 2; !takenPaths.add(Names.foldText(path)); number++) {
+          path = RestoredFile.addNumber(file.path().replace('\\', '_'), number);
+        }
+        String problem = writeEntry(page.volume(), file, path, archive);
+        if (problem != null && problems.size() < MAX_REPORTED_FILES) {
+          problems.add(path + ": " + problem + "\r\n");
+        }
+      }
+    }
+    if (!problems.isEmpty()) {
+      archive.putNextEntry(new ZipEntry(REPORT_NAME));
+      archive.write(String.join("", problems).getBytes(StandardCharsets.UTF_8));
+    }
+    archive.finish();
+  }
+
+  /** Returns why the entry is not as it was, or null. */
+  private @Nullable String writeEntry(
+      Id volume, RestoredFile file, String path, ZipOutputStream archive) throws IOException {
+    if (file.state() == RestoredFile.State.EMPTY_DIRECTORY) {
+      if (!path.isEmpty()) {
+        archive.putNextEntry(new ZipEntry(path.endsWith("/") ? path : path + "/"));
+      }
+    } else if (file.state() != RestoredFile.State.MISSING) {
+      ContentHandle handle;
+      try {
+        handle = transfers.openCopy(volume, file.key(), "its copy");
+      } catch (HometreeException e) {
+        return e.getMessage();
+      }
+      try (handle) {
+        ZipEntry entry = new ZipEntry(path);
+        entry.setLastModifiedTime(FileTime.fromMillis(file.modifiedMillis()));
+        archive.putNextEntry(entry);
+        handle.transferTo(0, file.key().size(), archive);
+      }
+    }
+    return file.state().describeProblem();
+  }
+
+  private BackupService.RestorePage listFiles(Query query, @Nullable String cursor) {
+    String before = query.findString("before");
+    return backups.listRestoredFiles(
+        query.requireString("path"),
+        query.findString("to"),
+        before == null ? Long.MAX_VALUE : parseTime(before),
+        cursor);
+  }
+
+  /** RFC 3339 allows a space or a lowercase letter between the date and the time. */
+  private static long parseTime(String text) {
+    try {
+      return OffsetDateTime.parse(text.strip().replaceFirst("(?<=^.{10}) ", "T"))
+          .toInstant()
+          .toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "\"%s\" is not an RFC 3339 time, such as 2024-05-17T18:30:00+02:00".formatted(text),
+          e);
+    }
+  }
+}

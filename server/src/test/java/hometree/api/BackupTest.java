@@ -1,0 +1,277 @@
+package hometree.api;
+
+import static hometree.testing.Waiting.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+
+class BackupTest extends BackupFixture {
+  @Test
+  void currentCopyServesEveryDeviceWhileItsOwnerIsAway() throws IOException {
+    String large = "0123456789".repeat(300_000);
+    writeFile("large.txt", large);
+    writeFile("empty.txt", "");
+    try (TestDevice desktop = nas.enrolDevice(root.resolve("desktop"), "desktop")) {
+      addBackup(DOCS);
+      waitUntil("the desktop knows the copy", () -> countMatches(desktop, "copies:2 large") == 1);
+      assertThat(countMatches(desktop, "large")).isEqualTo(1);
+      JsonNode copies =
+          desktop.getClient().get("/v1/whereis?path=" + DOCS + "/large.txt").requireJson();
+      assertThat(copies.path("backups").path(0).path("path").asText()).isEqualTo(VAULT);
+      assertThat(copies.path("device_count").asInt()).isEqualTo(2);
+      laptop.node().setPaused(true);
+
+      waitUntil("the backup stands in", () -> getAvailability(nas, "large.txt").equals("cached"));
+      assertThat(getAvailability(desktop, "large.txt")).isEqualTo("online");
+      for (TestDevice reader : List.of(nas, desktop)) {
+        assertThat(readContent(reader, "large.txt")).isEqualTo(large);
+        assertThat(readContent(reader, "empty.txt")).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void staleCopyServesNoReadAndIsRestoredAsOutdated() throws IOException {
+    writeFile("essay.txt", "first");
+    addBackup(DOCS);
+    assertThat(countMatches(nas, "copies:2")).isEqualTo(1);
+    Files.move(root.resolve("vault"), root.resolve("unplugged"));
+    writeFile("essay.txt", "second");
+    writeFile("new.txt", "never copied");
+    syncDisk();
+    laptop.node().setPaused(true);
+    Files.move(root.resolve("unplugged"), root.resolve("vault"));
+    nas = nas.restart();
+
+    waitUntil(
+        "the vault is back",
+        () -> sendRequest(nas, "GET", "/files?path=" + DOCS).getStatus() == 200);
+    assertThat(nas.getClient().get("/v1/content?path=" + DOCS + "/essay.txt").getStatus())
+        .isEqualTo(503);
+    assertThat(countMatches(nas, "copies:2")).isZero();
+    assertThat(getBackup(nas).path("missing").path(0).path("file_count").asInt()).isEqualTo(2);
+    assertThat(restoreFiles(nas, DOCS, null))
+        .isEqualTo(Map.of("essay.txt", "outdated first", "new.txt", "missing "));
+    assertThat(readArchive())
+        .containsOnlyKeys("essay.txt", "NOT RESTORED.txt")
+        .containsEntry("essay.txt", "first");
+
+    nas.node().retireDevice("laptop");
+    JsonNode lost = sendRequest(nas, "GET", "/lost").requireJson().path("entries");
+    assertThat(
+            lost.valueStream()
+                .map(file -> file.path("name").asText() + file.path("has_older_version")))
+        .containsExactlyInAnyOrder("essay.txttrue", "new.txtfalse");
+  }
+
+  @Test
+  void damagedCopyServesNoReadAndIsFetchedAgain() throws IOException {
+    writeFile("read.txt", "right bytes");
+    writeFile("unread.txt", "more right bytes");
+    addBackup(DOCS);
+    laptop.node().setPaused(true);
+    Path current = getBackupDirectory().resolve("current");
+    Files.writeString(current.resolve("read.txt"), "wrong bytes");
+    Files.delete(current.resolve("unread.txt"));
+
+    assertThat(nas.getClient().get("/v1/content?path=" + DOCS + "/read.txt").getStatus())
+        .isEqualTo(503);
+    waitUntil(
+        "the read has withdrawn the copy", () -> getBackup(nas).path("missing_count").asInt() == 1);
+    assertThat(
+            sendRequest(nas, "POST", "/verify")
+                .requireJson()
+                .at("/backups/0/damaged_count")
+                .asInt())
+        .isEqualTo(2);
+    laptop.node().setPaused(false);
+    waitForCopies();
+    assertThat(readFiles(current)).isEqualTo(readFiles(root.resolve("docs")));
+  }
+
+  @Test
+  void massOverwriteSuspendsExpiryAndOnlyTheHostEndsAnything() throws IOException {
+    for (int index = 0; index < 12; index++) {
+      writeFile("letter-" + index, "text " + index);
+    }
+    addBackup(DOCS);
+    Map<String, String> original = readFiles(root.resolve("docs"));
+    Instant before = markTime();
+    writeFile("letter-0", "an ordinary edit");
+    waitForCopies();
+    assertThat(getBackup(nas).path("expiry_suspended").asBoolean()).isFalse();
+    for (int index = 1; index < 10; index++) {
+      writeFile("letter-" + index, "encrypted");
+    }
+    waitForCopies();
+    waitUntil(
+        "the laptop shows the suspension",
+        () -> getBackup(laptop).path("expiry_suspended").asBoolean());
+
+    assertThat(sendRequest(laptop, "POST", "/accept").getStatus()).isEqualTo(403);
+    assertThat(sendRequest(laptop, "PUT", "?keep_days=1&to=" + VAULT + "&path=" + DOCS).getStatus())
+        .isEqualTo(403);
+    assertThat(sendRequest(laptop, "DELETE", "?delete_copies=true&path=" + DOCS).getStatus())
+        .isEqualTo(403);
+    sendRequest(laptop, "DELETE", "?path=" + DOCS).requireJson();
+    syncDisk();
+    nas.node().retireDevice("laptop");
+    assertThat(restoreFiles(nas, DOCS, before)).isEqualTo(original);
+    assertThat(readContent(nas, "letter-11")).isEqualTo("text 11");
+    assertThat(sendRequest(nas, "GET", "/lost").requireJson().path("total_count").asInt()).isZero();
+    assertThat(
+            sendRequest(nas, "POST", "/accept")
+                .requireJson()
+                .at("/backups/0/expiry_suspended")
+                .asBoolean(true))
+        .isFalse();
+
+    sendRequest(nas, "DELETE", "?delete_copies=true&path=" + DOCS).requireJson();
+    assertThat(root.resolve("vault/Backups")).isEmptyDirectory();
+    assertThat(sendRequest(nas, "GET", "/lost").requireJson().path("total_count").asInt())
+        .isEqualTo(12);
+  }
+
+  @Test
+  void ruleFolderKeepsNamesakesAndWhatLeavesIt() throws IOException {
+    writeFile("a/report.pdf", "one");
+    writeFile("b/report.pdf", "second");
+    writeFile("notes: draft?.txt", "text");
+    putFolder("ext:pdf");
+    addBackup("/Papers");
+    Instant before = markTime();
+    putFolder("ext:txt");
+    waitForCopies();
+
+    assertThat(restoreFiles(laptop, "/Papers", null))
+        .isEqualTo(Map.of("notes: draft?.txt", "text"));
+    assertThat(restoreFiles(laptop, "/papers", before))
+        .isEqualTo(Map.of("report.pdf", "one|second"));
+    assertThat(readFiles(getBackupDirectory().resolve("current")))
+        .containsOnlyKeys("notes_ draft_.txt");
+  }
+
+  @Test
+  void copiesOfAnExcludedDirectoryAreOnlyForItsOwnerAndTheHost() throws IOException {
+    writeFile("private/diary.txt", "secret");
+    writeFile("public.txt", "shared");
+    try (TestDevice desktop = nas.enrolDevice(root.resolve("desktop"), "desktop")) {
+      addBackup(DOCS);
+      Instant before = markTime();
+      JsonNode page = sendRequest(nas, "GET", "/files?path=" + DOCS + "/private").requireJson();
+      laptop
+          .getClient()
+          .send("POST", "/v1/volumes/exclude?path=" + DOCS + "/private", "")
+          .requireJson();
+      waitForCopies();
+      waitUntil(
+          "the desktop knows the backup", () -> getBackup(desktop).path("reachable").asBoolean());
+
+      assertThat(restoreFiles(desktop, DOCS, before)).containsOnlyKeys("public.txt");
+      String query =
+          "/content?size=6&volume=%s&id=%s&version=%s"
+              .formatted(
+                  page.path("volume").asText(),
+                  page.at("/entries/0/id").asText(),
+                  page.at("/entries/0/version").asText());
+      assertThat(sendRequest(desktop, "GET", query).getStatus()).isEqualTo(404);
+      for (TestDevice device : List.of(laptop, nas)) {
+        assertThat(restoreFiles(device, DOCS, before)).containsEntry("private/diary.txt", "secret");
+      }
+    }
+  }
+
+  @Test
+  void reinstalledHostRestoresFromTheCatalogOnItsVolume() throws IOException {
+    writeFile("essay.txt", "first");
+    addBackup(DOCS);
+    Instant before = markTime();
+    writeFile("essay.txt", "second");
+    waitForCopies();
+    var vector = nas.node().getReplica().getSnapshot().getVector();
+    waitUntil(
+        "the laptop has caught up", () -> laptop.node().getReplica().getSnapshot().covers(vector));
+    nas.close();
+    laptop.node().retireDevice("nas");
+    nas = laptop.enrolDevice(root.resolve("new-nas"), "server");
+    nas.node().getVolumeManager().addManagedVolume(root.resolve("vault"), "vault", false);
+
+    waitUntil(
+        "the backup is open",
+        () -> sendRequest(laptop, "GET", "/files?path=" + DOCS).getStatus() == 200);
+    assertThat(restoreFiles(laptop, DOCS + "/essay.txt", before))
+        .isEqualTo(Map.of("essay.txt", "first"));
+    assertThat(restoreFiles(nas, "/Devices", null))
+        .isEqualTo(Map.of("laptop/docs/essay.txt", "second"));
+  }
+
+  @Test
+  void unsuitableRequestsAreRefusedWithTheirCause() throws IOException {
+    writeFile("essay.txt", "text");
+    putFolder("copies:1");
+    addBackup(DOCS);
+    Map.of(
+            "?to=" + DOCS + "&path=" + DOCS, "not in a managed volume",
+            "?to=" + VAULT + "&path=" + DOCS + "/essay.txt", "is a file",
+            "?to=" + VAULT + "&path=/Papers", "uses copies:",
+            "?keep_days=0&to=" + VAULT + "&path=" + DOCS, "keep_days")
+        .forEach((query, cause) ->
+            assertThat(sendRequest(laptop, "PUT", query).getText()).contains(cause));
+    assertThat(sendRequest(laptop, "GET", "/files?path=/Papers").getText())
+        .contains("no backup contains");
+    assertThat(sendRequest(laptop, "GET", "/files?before=yesterday&path=" + DOCS).getText())
+        .contains("RFC 3339");
+  }
+
+  private void putFolder(String rule) {
+    laptop
+        .getClient()
+        .sendJson("PUT", "/v1/folders?path=/Papers", "{'rule':'%s'}".formatted(rule))
+        .requireJson();
+  }
+
+  private Map<String, String> readArchive() throws IOException {
+    Map<String, String> contents = new TreeMap<>();
+    byte[] bytes = sendRequest(nas, "GET", "/archive?path=" + DOCS).response().body();
+    try (ZipInputStream archive = new ZipInputStream(new ByteArrayInputStream(bytes))) {
+      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        contents.put(entry.getName(), new String(archive.readAllBytes(), UTF_8));
+      }
+    }
+    return contents;
+  }
+
+  private static int countMatches(TestDevice device, String rule) {
+    return device
+        .getClient()
+        .get("/v1/search?rule=" + TestClient.encodeValue(rule))
+        .requireJson()
+        .path("total_count")
+        .asInt();
+  }
+
+  private static String getAvailability(TestDevice device, String name) {
+    return device
+        .getClient()
+        .get("/v1/stat?path=" + DOCS + "/" + name)
+        .requireJson()
+        .path("availability")
+        .asText();
+  }
+
+  private static String readContent(TestDevice device, String name) {
+    return device.getClient().get("/v1/content?path=" + DOCS + "/" + name).getText();
+  }
+}
