@@ -36,7 +36,7 @@ final class DeliveriesCountOnce implements Invariant {
   /** By path: the linked files. */
   private final Map<String, Set<Id>> albums = new TreeMap<>();
 
-  private final Set<Id> filesWithLostBase = new HashSet<>();
+  private final Set<String> lostBaseTexts = new HashSet<>();
 
   private int nameCount;
 
@@ -82,12 +82,12 @@ final class DeliveriesCountOnce implements Invariant {
   }
 
   /**
-   * An edit of {@code file} has replaced a revision that no member holds any more, so it conflicts
-   * with what that revision had replaced.
+   * An edit has replaced revisions with {@code texts} that no member holds any more. It cannot
+   * supersede the revisions that their redelivery writes.
    */
-  void recordLostBase(Id file) {
+  void recordLostBase(List<String> texts) {
     counters.increment("edits whose base was lost");
-    filesWithLostBase.add(file);
+    lostBaseTexts.addAll(texts);
   }
 
   /** {@code newPath} is null for a deletion. */
@@ -107,7 +107,7 @@ final class DeliveriesCountOnce implements Invariant {
             VersionVector replacement = replacements.get(winner.body().decodeText());
             require(
                 replacement == null
-                    || filesWithLostBase.contains(file)
+                    || lostBaseTexts.contains(winner.body().decodeText())
                     || !snapshot.covers(replacement),
                 () -> process.machine + " shows the replaced " + winner.body().decodeText());
           });
@@ -121,11 +121,10 @@ final class DeliveriesCountOnce implements Invariant {
           listNotes(process.replica.getSnapshot(), file).stream()
               .filter(leaf -> !leaf.body().deleted())
               .map(leaf -> leaf.body().decodeText())
+              .filter(text -> expectedNotes.contains(text) || !lostBaseTexts.contains(text))
               .collect(Collectors.toSet());
       require(
-          filesWithLostBase.contains(file)
-              ? notes.containsAll(expectedNotes)
-              : notes.equals(expectedNotes),
+          notes.equals(expectedNotes),
           () -> file + " has the notes " + notes + ", expected " + expectedNotes);
     });
     Map<String, Set<Id>> shownAlbums = new TreeMap<>();

@@ -82,6 +82,7 @@ final class SimulatedPhone {
   private final boolean changesAlbums;
   private final List<Request> outbox = new ArrayList<>();
   private final Map<Id, ShownNote> shownNotes = new HashMap<>();
+  private final Map<DeliveryId, List<String>> baseTexts = new HashMap<>();
   private final List<String> albumPaths = new ArrayList<>();
   private final Map<String, DeliveryId> albumDeliveries = new HashMap<>();
   private final Set<Id> linksOfLastAlbum = new HashSet<>();
@@ -135,7 +136,8 @@ final class SimulatedPhone {
     session = session.intersect(snapshot.getFullVector());
     for (Request request : outbox) {
       if (!request.references().stream().allMatch(snapshot::covers)) {
-        model.recordLostBase(Objects.requireNonNull(request.delivery()).subject());
+        DeliveryId id = Objects.requireNonNull(request.delivery()).id();
+        model.recordLostBase(Objects.requireNonNull(baseTexts.get(id)));
       }
     }
   }
@@ -279,6 +281,7 @@ final class SimulatedPhone {
             base.deliveries(),
             (_, editor) -> editor.applyEdits(List.of(edit)),
             vector -> base.texts().forEach(shown -> model.recordReplacement(file, shown, vector)));
+    baseTexts.put(id, base.texts());
     shownNotes.put(file, new ShownNote(List.of(text), Set.of(), Set.of(id)));
   }
 
