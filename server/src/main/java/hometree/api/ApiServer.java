@@ -37,6 +37,7 @@ import hometree.api.lan.LanAccess;
 import hometree.api.lan.LanEndpoints;
 import hometree.api.offline.DeliveryEndpoints;
 import hometree.api.offline.DeltaEndpoints;
+import hometree.api.offline.ReceiptEndpoints;
 import hometree.api.offline.ServiceWorkerEndpoints;
 import hometree.http.Endpoints;
 import hometree.http.HttpListener;
@@ -116,6 +117,7 @@ public final class ApiServer implements AutoCloseable {
                 new LanEndpoints(node.getTree(), lan, loginCodes),
                 new DeltaEndpoints(node),
                 new DeliveryEndpoints(node),
+                new ReceiptEndpoints(node),
                 new ServiceWorkerEndpoints(),
                 new WebDavEndpoints(node),
                 new ResourceEndpoints())

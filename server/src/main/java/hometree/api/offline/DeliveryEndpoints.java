@@ -1,6 +1,5 @@
 package hometree.api.offline;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import hometree.api.endpoint.CopyEdit;
 import hometree.api.endpoint.EditEndpoints;
 import hometree.api.endpoint.FolderEndpoints;
@@ -11,11 +10,9 @@ import hometree.http.Json;
 import hometree.http.JsonObject;
 import hometree.http.Query;
 import hometree.http.Route;
-import hometree.index.ReplicaSnapshot;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.model.VersionVector;
 import hometree.node.Node;
 import hometree.node.SessionGate;
 import hometree.replica.Replica;
@@ -65,42 +62,7 @@ public final class DeliveryEndpoints implements Endpoints {
   @Override
   public List<Route> getRoutes() {
     return List.of(
-        Route.of("POST", "/v1/offline/edits", this::deliverEdit).withDeferredSessionCheck(),
-        Route.of("POST", "/v1/offline/receipts", this::sendReceipts).withDeferredSessionCheck(),
-        Route.of("GET", "/v1/offline/session", this::sendSessionState).withDeferredSessionCheck());
-  }
-
-  /** Returns, for the stream of each of the body's {@code receipts}, how much of it is held. */
-  static VersionVector findHeldChanges(ReplicaSnapshot snapshot, JsonObject body) {
-    return VersionVector.of(
-        parseIds(body, "receipts").stream()
-            .filter(id -> snapshot.getSequence(id.stream()) > 0)
-            .map(id ->
-                new Id(id.stream(), Math.min(id.sequence(), snapshot.getSequence(id.stream()))))
-            .toList());
-  }
-
-  static void writeVector(JsonGenerator json, String name, VersionVector vector)
-      throws IOException {
-    Json.writeStrings(json, name, vector.getEntries().stream().map(Id::toString).toList());
-  }
-
-  private void sendSessionState(Exchange exchange) throws IOException {
-    sessions.awaitConfirmedState();
-    boolean isLost = sessions.namesLostChange(exchange.findHeader(SessionGate.HEADER));
-    exchange.sendJson(json -> json.writeBooleanField("lost", isLost));
-  }
-
-  private void sendReceipts(Exchange exchange) throws IOException {
-    JsonObject body = exchange.readJson("receipts");
-    sessions.awaitConfirmedState();
-    boolean isBehind = !sessions.coversToken(exchange.findHeader(SessionGate.HEADER));
-    VersionVector held = findHeldChanges(replica.getSnapshot(), body);
-    VersionVector replicated = isBehind ? VersionVector.EMPTY : sessions.computeReplicated(held);
-    exchange.sendJson(json -> {
-      writeVector(json, "held", held);
-      writeVector(json, "replicated", replicated);
-    });
+        Route.of("POST", "/v1/offline/edits", this::deliverEdit).withDeferredSessionCheck());
   }
 
   private void deliverEdit(Exchange exchange) throws IOException {
@@ -182,7 +144,7 @@ public final class DeliveryEndpoints implements Endpoints {
         };
   }
 
-  private static List<Id> parseIds(JsonObject body, String memberName) {
+  static List<Id> parseIds(JsonObject body, String memberName) {
     return body.getStrings(memberName, TreeEditor.MAX_EDITS).stream().map(Id::parse).toList();
   }
 

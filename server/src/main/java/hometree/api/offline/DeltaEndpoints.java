@@ -105,7 +105,7 @@ public final class DeltaEndpoints implements Endpoints {
         cachesByFolderIds
             .computeIfAbsent(grant.folderIds(), _ -> new IndexCache())
             .loadIndex(node.getReplica().getSnapshot(), () -> exchange.openTree(node.getTree()));
-    VersionVector held = DeliveryEndpoints.findHeldChanges(index.view.getState().snapshot, body);
+    VersionVector held = ReceiptEndpoints.findHeldChanges(index.view.getState().snapshot, body);
     DeltaWriter writer = new DeltaWriter(index, request);
     String deviceName = node.getStatus().name();
     exchange.getResponseHeaders().put("Content-Encoding", "deflate");
@@ -117,7 +117,7 @@ public final class DeltaEndpoints implements Endpoints {
         output,
         json -> {
           json.writeStringField("session_token", sessionToken);
-          DeliveryEndpoints.writeVector(json, "held", held);
+          ReceiptEndpoints.writeVector(json, "held", held);
           json.writeStringField("device_name", deviceName);
           json.writeBooleanField("read_only", grant.isReadOnly());
           json.writeBooleanField("scoped", grant.isScoped());
