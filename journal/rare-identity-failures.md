@@ -251,3 +251,20 @@ Each was replayed on its own commit, and reduced to a test that failed on the cu
 | `FILES` 156201071 | A directory with a removed link yielded its target to a likelier origin: a directory that had its only file among four others | An origin needs half of its own sample in the target | `ReaddedVolumeTest.tagThatLostToADismissalFollowsADirectoryThatMovedMeanwhile` |
 
 Wrong guess: 156201071 was first blamed on the dismissal alone, and a test of only that passed.
+
+## Seeds from 310,000,000
+
+On `44697ba6`, about 10,000 seeds of `FILES` and 8,000 of `DISKS` from 310,000,000 gave the first four. The last is from about 7,000 from 320,000,000, on a build shortly before `57ff11f9`.
+
+| Seed | Trace | Result |
+|---|---|---|
+| `DISKS` 310006528 | A directory was emptied, and later deleted. Its sample had a timestamp in the future, so the emptying seemed not to have happened yet, and a new directory with a copy of its file got the annotations (A3) | Fixed: the emptied sample holds the time. `DirectoryEvidenceTest.laterCopyOfAFileThatLeftADeletedDirectoryGetsNoTag` |
+| `DISKS` 310005357 | Two files were swapped and one was rewritten, unscanned, on a next host whose clock was behind. Both revisions got raised timestamps, so the old content did not count as having appeared with the save | The manual's outcome of a swap and an unscanned save: at the name. The oracle requires the match by digest, which equal clocks would probably have given. Not fixed, and without a test |
+| `FILES` 310008804 | A file with a scanned hard link was rotated, and its directory was replaced by a copy, unscanned | Defined: the link proves a save, and the rotated file is a later copy. The oracle lacks that rule |
+| `FILES` 310009734 | A directory moved into its annotated backup under a new name | [Defined](bug-undecidable-moves.md). The oracle does not excuse this variant, in which the backup's file had been swapped |
+| `DISKS` 320000069 | A device with a read-only volume was restored, and took a later file at a deleted one's path for a save before it had synced | [Defined](single-writer.md#a-path-that-is-reused-after-a-lost-deletion): the rollback left no trace |
+
+## The oracle's exemptions
+
+An entry that was ignored and then renamed had to keep nothing. It must now keep its annotations if its inode is still in its volume.
+`MarkedVolumesHaveOneWriter` still admits a losing renewal of a content version. A waiting device [needs that revision](single-writer.md#reads-while-a-device-waits) to serve unverified bytes.

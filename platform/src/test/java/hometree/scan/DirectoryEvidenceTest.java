@@ -148,4 +148,24 @@ class DirectoryEvidenceTest extends IdentityTestBase {
     addTag(laptop, "a/scans", "kept");
     scanAndHash(laptop);
   }
+
+  /** The sample's timestamp is in the future, so that of its emptying is raised above it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void laterCopyOfAFileThatLeftADeletedDirectoryGetsNoTag(int skewHours) throws Exception {
+    setRecordAge(Duration.ofMinutes(5));
+    runScript("mkdir -p x/inbox x/archive; echo receipt > x/inbox/file");
+    addVolumes(laptop, "x");
+    setRecordAge(Duration.ofMinutes(5).minusHours(skewHours));
+    addTag(laptop, "x/inbox", "inbox");
+    scanAndHash(laptop);
+    setRecordAge(Duration.ofMinutes(4));
+    runAndScan("mv x/inbox/file x/archive/renamed");
+    setRecordAge(Duration.ofMinutes(1));
+    runAndScan("mkdir x/print; cp -p x/archive/renamed x/print/file");
+    setRecordAge(Duration.ZERO);
+    runAndScan("rmdir x/inbox");
+
+    assertThat(listTaggedPaths(laptop, "inbox")).isEmpty();
+  }
 }

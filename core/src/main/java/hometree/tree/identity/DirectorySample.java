@@ -132,7 +132,27 @@ public record DirectorySample(List<SampledFile> files) {
    * a deletion that retains the files, which may be in the target of an unfinished move.
    */
   public static void markEmptied(Transaction transaction, Revision stored) {
-    transaction.putResolved(stored.key(), stored.body().asDeleted());
+    long nowMillis = transaction.getWallClockMillis();
+    // The timestamp is raised above that of stored, so the body holds the time if they differ.
+    long bodyMillis = stored.timestamp() > nowMillis ? nowMillis : 0;
+    transaction.putResolved(
+        stored.key(),
+        new Body(
+            RecordType.PROPERTY,
+            true,
+            Id.NONE,
+            stored.body().data(),
+            0,
+            bodyMillis,
+            Body.NO_DATE,
+            Id.NONE));
+  }
+
+  /** Returns when {@link #markEmptied} wrote {@code sample}. */
+  public static long getEmptiedMillis(Revision sample) {
+    return sample.body().modifiedMillis() != 0
+        ? sample.body().modifiedMillis()
+        : sample.timestamp();
   }
 
   private Body encodeBody() {

@@ -145,7 +145,8 @@ final class DirectoryMatcher {
     long latestArrivalMillis =
         sample.body().deleted()
             ? Math.min(
-                source.getWinnerMillis(), sample.timestamp() + EntryHistory.SAVE_WINDOW_MILLIS)
+                source.getWinnerMillis(),
+                DirectorySample.getEmptiedMillis(sample) + EntryHistory.SAVE_WINDOW_MILLIS)
             : Long.MAX_VALUE;
     RoaringBitmap visitedRows = new RoaringBitmap();
     for (SampledFile file : files) {
@@ -213,8 +214,9 @@ final class DirectoryMatcher {
         .filter(Objects::nonNull)
         .anyMatch(sample ->
             sample.body().deleted()
-                && sample.timestamp() > source.deletionMillis()
-                && sample.timestamp() < candidate.history().getCreationMillis());
+                && DirectorySample.getEmptiedMillis(sample) > source.deletionMillis()
+                && DirectorySample.getEmptiedMillis(sample)
+                    < candidate.history().getCreationMillis());
   }
 
   /**
