@@ -18,9 +18,8 @@ With a digest, the owner verifies a renamed file by itself, and a plain rename k
 
 **No fix can exist** if the owner is switched off before it has read the renamed file. A plain rename and an edit with a rename then leave the same observations on every device, and the pin must be readable after the first.
 
-**Open.** A pin is ready before the owner has hashed its files, so an owner that stops in between leaves the bug. Waiting for the digest would close that for new pins.
+**Second fix.** That left an interval: a pin was ready before the owner had hashed its files. Making readiness wait for the background job was rejected, because that job pauses during scans and follows all comparisons.
+The owner now hashes up to 256 files or 64 MB for one request and commits them together, and only then are they fetched, from its page cache. A larger file is read twice before it arrives.
+A file that was pinned without its owner, or by 0.3.0, has no digest until the owner is connected, so the proof above covers it.
 
-**Test.** `cases/pins/ready_pin_serves_unconfirmed_renamed_file.py`. It now waits for the digest, so it no longer covers the open interval.
-
-**A fix can exist.** The two histories look the same only because the file has no digest. If a pin had the owner record one before it is ready, the owner would verify the renamed file by itself.
-That takes a second read and a replicated record for each pinned file, so it needs batches. It was not built.
+**Test.** `cases/pins/ready_pin_serves_unconfirmed_renamed_file.py`, which stops the owner as soon as the pin is ready, and `HiddenWriteTest.ownerHasRecordedTheDigestOfEachFileOfAReadyPin`.

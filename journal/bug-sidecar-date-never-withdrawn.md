@@ -10,6 +10,6 @@
 
 **Cost.** One more read and one local key per sidecar; the key outlasts the sidecar. The upgrade reads all dates again, but does not repair a date that was already stale.
 
-**Still open.** A date that was withdrawn before the upgrade stays. An attempt withdrew it when an edited sidecar has neither a date nor a stored state. That passed the expected failure `dateThatWasRemovedBeforeSidecarStatesExistedIsWithdrawn`, but erased the only copy of a correct date in `dateOfADeletedSidecarSurvivesAnEditOfAnotherWithoutAState`. Both leave the same disk, 0.2.0 did not record which sidecar gave a date, and a deleted sidecar's tombstone has no name.
+**No fix can exist** ([proof](store-and-folder-bugs.md)). A date that was withdrawn before the upgrade stays. An attempt withdrew it when an edited sidecar has neither a date nor a stored state. That passed the expected failure `dateThatWasRemovedBeforeSidecarStatesExistedIsWithdrawn`, but erased the only copy of a correct date in `dateOfADeletedSidecarSurvivesAnEditOfAnotherWithoutAState`. Both leave the same disk, 0.2.0 did not record which sidecar gave a date, and a deleted sidecar's tombstone has no name.
 
 **Test.** `CaptureDateTest.sidecarThatFollowsItsPhotoWithdrawsItsDateFromTheSuccessor` and `dateThatIsRemovedFromASidecarIsWithdrawn`.

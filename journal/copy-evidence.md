@@ -44,6 +44,13 @@ The time of a verification is the timestamp of its revision, and costs no byte.
 A link that is replaced by a copy gets a new group, the first one too. Fingerprints still decide for compared files, so a group that a restore has outdated ends with the comparison.
 Without birth times, an equal identity on another mount may be a coincidence, so only volumes on the same mount are searched. Test: `HardLinkUsageTest`.
 
+Links that no commit saw together had no common group: 0.3.0 scanned them, or their volumes were attached at different times. After the first full scan of each start, `LinkGroupMerger` looks every baseline up, and reads the status only of files whose links differ in group.
+Giving each file the group of its first link was rejected, because three volumes can each choose another. Whole groups are merged into the least ID instead.
+
+**No fix can exist** for a link to a file that only another device has scanned, until that device has compared it. In one history `b` is a link of `a`; in the other it is a `cp -p` with a link in no volume.
+The scanner of `b` has no path to `a`, and reads the same status in both. The record of `a` was written while it had one name, and is equal too. Only the inode of every file, on every device, would tell them apart, and no record of 0.3.0 has it.
+`du` counts both and reports them as uncompared, as for any other shared storage.
+
 ## Separate storage
 
 - **Overlays.** A file without an accessible layer was separate unless its handle named a lower layer, and Linux before 6.6 has no handle. It is now separate only if the handle names the upper layer.
@@ -51,7 +58,12 @@ Without birth times, an equal identity on another mount may be a coincidence, so
 - **No birth times.** Equal inode numbers were a coincidence only between whole disks. A volume now records the first volume on its block device, so directories of two drives are separate, and hard links on one are not.
 - **Drives that are never attached at once.** Each volume without birth times records the UUID of its file system, and different UUIDs are separate storage. `f_fsid` alone was rejected: it is 0 under ntfs-3g, and a device number on XFS.
   ext4 derives it from the UUID, and udev's database has the UUID of any other; both are folded alike, so a disk has one serial on every host. The creation time of an NTFS root was rejected because a copying tool can set it,
-  and a false difference would count one disk twice. **Open:** ntfs-3g without udev, as in a container (`cases/content/rotated_ntfs_drives_without_udev_share_storage.py`).
+  and a false difference would count one disk twice. 
+- **ntfs-3g without udev,** as in a container. `$Boot` has the serial, but a container that is given one directory cannot open it. The attribute `system.ntfs_crtime` has each file's birth time.
+  Putting that into the inode hash would make a hard link differ from its fingerprint of 0.3.0, and count twice. It is therefore a property of its own, which only separates: equal hashes with different birth times are a coincidence.
+  Files that were compared before get it at the next start, without being read. It costs a record per compared file on such a drive (`cases/content/rotated_ntfs_drives_without_udev_share_storage.py`).
+- **No fix can exist** for a driver that gives neither a UUID nor a birth time. In one history the second drive is new, and its copies got the first drive's inode numbers. In the other it is the first drive, whose marker was deleted and whose files got a `chmod`.
+  Every attribute is equal in both, and the second must count once (`ReportTest.equalInexactInodesAreSeparateWithDifferentBirthTimes`, last row).
 
 ## Writes through hard links
 

@@ -20,6 +20,8 @@ The second folder and the replaced value that could show after a salvage are [fi
 and lost it, and a dateless `a.jpg.json` was deleted. In the other the deleted `a.jpg.json` gave the date, and `a.xmp` was edited without ever having one. Disks and records are equal,
 but the date must go in the first and stay in the second. It stays, because the record may be its only copy.
 Any tombstone of a file can be that second sidecar, so withdrawing the date is wrong in some history of every volume on which a file was ever deleted (`CaptureDateTest.dateOfAnUnrecordedSidecarStays`).
+A volume without a tombstone has such a history too. Once a directory has any sidecar on record, the reader opens every possible sidecar name on the disk, recorded or not. So the second sidecar can have been ignored,
+or have come and gone between two scans, and the dateless `a.xmp` is all that either history leaves (`dateOfAnUnknownSidecarStaysOnAVolumeWithoutDeletions`).
 
 **A conflict with what a damaged edit had superseded.** A device holds S, the damaged P, and its own E, which supersedes P. In one history P superseded S. In the other P had not seen S, and won; an edit supersedes only the winner, so S is a kept conflict.
 Only P's bytes differ, and they are gone. Hiding S would lose a conflict in the second history, so it shows in both until a device that has P connects

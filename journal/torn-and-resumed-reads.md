@@ -81,7 +81,7 @@ Seconds for 48 thumbnails on the owner, 2 cores of a busy machine, two runs each
 | Videos of 98 MB | 6.0 to 9.5 | 0.16, 0.15 | 0.72, 0.78 |
 
 The confirmation reads 206 MB of those photos and 805 MB of those videos, which a cold disk of 150 MB/s supplies in 1.4 s and 5.4 s (computed).
-A thumbnail from a copy or from an unconfirmed cache gets an empty trailer, and is replaced at its owner's first answer. One that another device cached under 0.3.0 has none, and is confirmed only by a read of the file.
+A thumbnail from a copy or from an unconfirmed cache gets an empty trailer, and is replaced at its owner's first answer. That of a file that hides no write ends in a mark, so one with neither is from 0.3.0, and is requested from its owner once more.
 
 **A repeated `pin`** has the owner compare each stored chunk, and is not ready until then. Four files at a time failed `PinResumptionTest`: opening a renamed file can replace its version, which is then unreadable offline.
 So one file is confirmed at a time, and its replacement is fetched before the next.

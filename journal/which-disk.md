@@ -22,8 +22,8 @@ A notified pass is no evidence, because retries and overflows start one too, and
 **Equal roots.** Two disks that are formatted in the same second, or two tmpfs mounts of one kernel tick, have one root inode and birth time. A script that swaps two nested tmpfs mounts therefore lost entries in some runs, on 0.3.0 too. Requiring one unchanged file was rejected, because renaming the top directory would then need `volume accept`. `FileSystemIds` keeps `f_fsid` in the state directory instead. It is no part of the identity, since that of XFS changes with the device number: another ID only makes the sample decide.
 
 **A card that is swapped and swapped back.** All FAT roots have one identity, and mount IDs were reused, so no check before or after a lookup could tell. On Linux a pass now resolves its paths through a descriptor of the root, and stops if the path leads elsewhere.
-Nested disks are not held, since any pass would then keep them from being unmounted. Their readings compare the mount ID, which Linux 6.8 and later never reuse and which on Windows is the volume's serial number; no test swaps a nested card during a lookup.
-On macOS and before Linux 5.6 a pass holds no descriptor, since `java.nio` has no `openat` with these attributes. That is open, and an expected failure in `OutdatedObservationTest`.
+Holding every nested disk would let any pass keep it from being unmounted. So a pass holds only a nested FAT disk, from its first reading of it; no other disk can then get its mount ID. On Windows that ID is the volume's serial number.
+On macOS and before Linux 5.6, `java.nio` has no `openat` with the scanner's attributes. `SecureDirectoryStream` does give the inode, so each reading by name is compared with one through the held directory, at one more `stat` (`HeldDirectoriesTest`; never run on a Mac).
 
 ## Where no rule can tell
 

@@ -27,11 +27,8 @@ def find_violation():
         wait_for_convergence(nas, laptop)
         laptop.run_cli("pin", "/Devices/nas/music/album")
         wait_for_ready_pins(laptop)
-        # The owner hashes a pinned file in the background. Without that, the case fails below.
-        tree_path = "/Devices/nas/music/album/track.bin"
-        wait_until(lambda: nas.call_api("GET", "digest", path=tree_path)["sha256"], PIN_UPDATE_TIMEOUT_S)
-        laptop.stop_process()
         nas.stop_process()
+        laptop.stop_process()
 
         status = path.stat()
         with open(path, "r+b") as file:

@@ -139,6 +139,12 @@ public final class Fields {
    */
   public static final String BACKUP_COPY_PREFIX = "backup_copy:";
 
+  /**
+   * On a compared file whose status has no birth time: the one that its driver gives in another
+   * way, as 8 bytes. It describes the content version of its body.
+   */
+  public static final String BIRTH_TIME = "birth_time";
+
   /** On a volume: the record's existence retires the volume, whatever its revisions say. */
   public static final String RETIRED = "retired";
 

@@ -178,6 +178,24 @@ class ReportTest extends TreeFixture {
     assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(copyCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2, 3, 3", "1, 2, 2, 2", "1, 1, 1, 1", "1, 0, 1, 1"})
+  void equalInexactInodesAreSeparateWithDifferentBirthTimes(
+      long nasTime, long laptopTime, long driveTime, int copyCount) {
+    for (Id id : List.of(volume, home, drive)) {
+      put(new RecordKey(id, Fields.INODE_EVIDENCE), Body.ofText("INEXACT"));
+    }
+    Map<Id, Long> birthTimes =
+        Map.of(photoOnNas, nasTime, photoOnLaptop, laptopTime, photoOnDrive, driveTime);
+    birthTimes.keySet().forEach(photo -> putFingerprint(photo, SAMPLES.withStorage(1, false)));
+    assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(1);
+
+    birthTimes.forEach((photo, time) ->
+        put(new RecordKey(photo, Fields.BIRTH_TIME), Fingerprint.encodeBirthTime(photo, time)));
+
+    assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(copyCount);
+  }
+
   @Test
   void countsNoNetworkMountOfAMembersDisk() {
     putFingerprint(photoOnNas, SAMPLES.withStorage(1, true));

@@ -20,11 +20,12 @@ import hometree.scan.compare.VerificationRecorder;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** What this device can supply without the network, to its own clients and to other devices. */
 public final class ContentProvider {
@@ -36,7 +37,6 @@ public final class ContentProvider {
   private final ContentCache cache;
   private final ThumbnailCache thumbnails;
   private final ServedChecksums checksums = new ServedChecksums(CHECKSUM_CAPACITY_BYTES);
-  volatile Consumer<Id> digestRequester = _ -> {};
   volatile BackupSource backups = BackupSource.NONE;
 
   ContentProvider(
@@ -108,10 +108,27 @@ public final class ContentProvider {
         : recordDigest(key, hashFile(key));
   }
 
-  /** Has the digest of {@code key}, a file on an attached volume, recorded in the background. */
-  public void queueDigest(ContentKey key) {
-    resolveAttached(key.file(), key.version());
-    digestRequester.accept(key.file());
+  /** Records the digests of those {@code keys} that can be read, in one commit. */
+  public void recordDigests(List<ContentKey> keys) {
+    Map<RecordKey, Body> digests = new LinkedHashMap<>();
+    for (ContentKey key : keys) {
+      try {
+        if (Digests.findDigest(replica.getSnapshot(), key.file(), key.version()) == null) {
+          digests.put(
+              new RecordKey(key.file(), Fields.SHA256),
+              Digests.encodeBody(key.version(), hashFile(key)));
+        }
+      } catch (HometreeException e) {
+        // A read of the file reports this failure.
+        LoggerFactory.getLogger(ContentProvider.class).debug("cannot hash {}", key, e);
+      }
+    }
+    if (!digests.isEmpty()) {
+      replica.write(transaction -> {
+        digests.forEach((key, body) -> Digests.putIfCurrent(transaction, key, body));
+        return digests.size();
+      });
+    }
   }
 
   private byte[] recordDigest(ContentKey key, byte[] value) {
@@ -159,7 +176,7 @@ public final class ContentProvider {
     return loadThumbnail(key, size, /* mayHideWrites= */ false);
   }
 
-  /** With {@code mayHideWrites}, one without a trailer is from an earlier release. */
+  /** With {@code mayHideWrites}, a stable thumbnail is from another host of the volume. */
   private byte[] loadThumbnail(ContentKey key, ThumbnailSize size, boolean mayHideWrites) {
     Supplier<byte[]> renderer = () -> thumbnails.renderThumbnail(openAttached(key), size);
     return thumbnails.getThumbnail(
@@ -168,8 +185,13 @@ public final class ContentProvider {
         renderer,
         cached -> {
           ThumbnailSource source = ThumbnailSource.parseTrailer(cached);
+          if (ThumbnailSource.isStable(cached) && !mayHideWrites) {
+            return cached;
+          }
           if (source == null) {
-            return mayHideWrites || ThumbnailSource.hasTrailer(cached) ? renderer.get() : cached;
+            return ThumbnailSource.hasTrailer(cached) || mayHideWrites(key)
+                ? renderer.get()
+                : ThumbnailSource.markStable(cached);
           }
           try (ChunkReader reader = new LocalReader(localFiles, checksums, key)) {
             if (!source.isUnchangedIn(reader)) {

@@ -39,7 +39,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -198,16 +197,11 @@ public final class ContentService implements AutoCloseable {
   }
 
   /**
-   * Has the owner of {@code file} record its digest in the background. Returns false if the owner
-   * is known to be unreachable.
+   * Has the owner of {@code keys}, which are on one volume, durably record the digests of those
+   * that it can read. Returns false if the owner is known to be unreachable.
    */
-  public boolean tryQueueDigest(Id file) {
-    return derivations.tryQueueDigest(file);
-  }
-
-  /** Sets what hashes a local file for {@link #tryQueueDigest}. */
-  public void setDigestRequester(Consumer<Id> requester) {
-    provider.digestRequester = requester;
+  public boolean tryRecordDigests(List<ContentKey> keys) {
+    return derivations.tryRecordDigests(keys);
   }
 
   /** Returns whether the content version of {@code revision} has had another name or parent. */

@@ -14,6 +14,7 @@ import hometree.replica.Replica;
 import hometree.scan.LocalFiles;
 import hometree.tree.column.Digests;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -66,16 +67,16 @@ final class Derivations {
                     .fetchResult(PeerRequest.ofVerifyDigest(listed.getKey())));
   }
 
-  boolean tryQueueDigest(Id file) {
-    ListedFile listed = ListedFile.resolve(replica.getSnapshot(), file);
+  boolean tryRecordDigests(List<ContentKey> keys) {
+    ListedFile listed = ListedFile.resolve(replica.getSnapshot(), keys.getFirst().file());
     if (localFiles.isAvailable(listed.volumeId())) {
-      provider.queueDigest(listed.getKey());
+      provider.recordDigests(keys);
     } else if (isOwnerOffline(listed)) {
       return false;
     } else {
       remoteFiles
           .startSearch(listed, ReadDeadline.startNow())
-          .fetchResult(PeerRequest.ofQueueDigest(listed.getKey()));
+          .fetchResult(PeerRequest.ofRecordDigests(keys));
     }
     return true;
   }
@@ -179,7 +180,7 @@ final class Derivations {
 
   private byte[] confirmThumbnail(
       ListedFile file, ThumbnailSize size, ReadDeadline deadline, byte[] cached) {
-    if (!ThumbnailSource.hasTrailer(cached) || isOwnerOffline(file)) {
+    if (ThumbnailSource.isStable(cached) || isOwnerOffline(file)) {
       return cached;
     }
     try {

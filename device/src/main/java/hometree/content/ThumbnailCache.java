@@ -124,6 +124,7 @@ public final class ThumbnailCache {
     Revision file = replica.getSnapshot().findWinner(RecordKey.ofEntity(source.file()));
     return file != null
         && !ThumbnailSource.hasTrailer(jpeg)
+        && !ThumbnailSource.isStable(jpeg)
         && TIFF_EXTENSION.matcher(file.body().decodeText()).find()
         && !size.isFilledBy(jpeg)
         && !confirmedRenderings.contains(Map.entry(size, source.version()));
@@ -159,7 +160,7 @@ public final class ThumbnailCache {
       return ThumbnailSource.markUnconfirmed(renderJpeg(file, size));
     }
     if (!file.reader().mayHideWrites()) {
-      return renderJpeg(file, size);
+      return ThumbnailSource.markStable(renderJpeg(file, size));
     }
     ThumbnailSource source = new ThumbnailSource();
     return source.appendTo(

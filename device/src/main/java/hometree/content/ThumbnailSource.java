@@ -14,11 +14,15 @@ import org.roaringbitmap.RoaringBitmap;
  * that may hide writes confirms a cached thumbnail by reading those chunks, without decoding them.
  *
  * <p>It is stored and sent to other devices as a trailer of the JPEG. A trailer without chunks
- * marks a thumbnail whose source the owner has not confirmed. Not thread-safe.
+ * marks a thumbnail whose source the owner has not confirmed. That of a file that hides no write
+ * ends in {@link #STABLE_MAGIC} instead, and one with neither is from an earlier release. Not
+ * thread-safe.
  */
 final class ThumbnailSource {
   /** No JPEG ends like this. */
   private static final int MAGIC = 0x68747331;
+
+  private static final int STABLE_MAGIC = 0x68747330;
 
   /** The length of the JPEG, and {@link #MAGIC}. */
   private static final int FOOTER_BYTES = 2 * Integer.BYTES;
@@ -31,7 +35,20 @@ final class ThumbnailSource {
         && ByteBuffer.wrap(stored).getInt(stored.length - Integer.BYTES) == MAGIC;
   }
 
+  /** Returns whether {@code stored} needs no confirmation, because its file hides no write. */
+  static boolean isStable(byte[] stored) {
+    return stored.length > Integer.BYTES
+        && ByteBuffer.wrap(stored).getInt(stored.length - Integer.BYTES) == STABLE_MAGIC;
+  }
+
+  static byte[] markStable(byte[] jpeg) {
+    return ByteBuffer.allocate(jpeg.length + Integer.BYTES).put(jpeg).putInt(STABLE_MAGIC).array();
+  }
+
   static byte[] removeTrailer(byte[] stored) {
+    if (isStable(stored)) {
+      return Arrays.copyOf(stored, stored.length - Integer.BYTES);
+    }
     return hasTrailer(stored) ? Arrays.copyOf(stored, readJpegLength(stored)) : stored;
   }
 

@@ -58,8 +58,14 @@ public interface LocalFiles {
    * @param isOnNetworkMount also true in a pool that does not name the branch of the file, or that
    *     has a branch in its own volume
    * @param isPlaceholder whether opening the file may make a cloud service download it
+   * @param driverBirthTime the value for {@code Fields.BIRTH_TIME}, or 0
    */
-  record Storage(long inodeIdentity, boolean isOnNetworkMount, boolean isPlaceholder) {}
+  record Storage(
+      long inodeIdentity, boolean isOnNetworkMount, boolean isPlaceholder, long driverBirthTime) {
+    public Storage(long inodeIdentity, boolean isOnNetworkMount, boolean isPlaceholder) {
+      this(inodeIdentity, isOnNetworkMount, isPlaceholder, 0);
+    }
+  }
 
   /** Examines a batch of files without opening them. Not thread-safe. */
   @FunctionalInterface
@@ -70,6 +76,11 @@ public interface LocalFiles {
      * Returns whether {@code volume} has a pool or an overlay, whose files are stored elsewhere.
      */
     default boolean hasUnionMount(Id volume) {
+      return false;
+    }
+
+    /** Returns whether the files of {@code volume} have a {@link Storage#driverBirthTime}. */
+    default boolean hasDriverBirthTimes(Id volume) {
       return false;
     }
 

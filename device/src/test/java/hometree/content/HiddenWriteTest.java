@@ -6,18 +6,23 @@ import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hometree.content.cache.CacheLease;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
+import hometree.index.ReplicaSnapshot;
 import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
+import hometree.tree.column.Digests;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -216,6 +221,42 @@ class HiddenWriteTest extends ContentTestBase {
     System.arraycopy(createBitmap(0x0000ff), 0, diskBytes, 0, diskBytes.length);
 
     assertThat(request.get()).isNotEqualTo(oldThumbnail);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void thumbnailOfAnEarlierReleaseShowsAHiddenWrite(boolean isOnOwner, boolean isPinned)
+      throws IOException {
+    byte[] diskBytes = createBitmap(0xff0000);
+    Id photo = publishFile("photo.bmp", diskBytes);
+    ContentService content = (isOnOwner ? nas : laptop).content;
+    Supplier<byte[]> request =
+        () -> content.getThumbnail(photo, "/photo.bmp", ThumbnailSize.THUMBNAIL).bytes();
+    byte[] oldThumbnail = request.get();
+    ContentKey key = new ContentKey(photo, photo, oldThumbnail.length);
+    try (CacheLease lease = content.getThumbnailCache().acquireLease(key)) {
+      lease.write(ChunkRun.of(photo, 0, oldThumbnail));
+      if (isPinned) {
+        lease.startPin();
+        lease.commitPin();
+      }
+    }
+    assertThat(content.getThumbnailCache().findComplete(photo)).isEqualTo(key);
+    System.arraycopy(createBitmap(0x0000ff), 0, diskBytes, 0, diskBytes.length);
+
+    assertThat(request.get()).isNotEqualTo(oldThumbnail).endsWith(0xff, 0xd9);
+  }
+
+  @Test
+  void ownerHasRecordedTheDigestOfEachFileOfAReadyPin() {
+    List<Id> files =
+        IntStream.range(0, 300).mapToObj(i -> publishFile("file" + i, createBytes(i, 9))).toList();
+
+    laptop.pins.addPin("/Devices", false);
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+
+    ReplicaSnapshot snapshot = nas.replica.getSnapshot();
+    assertThat(files).allMatch(id -> Digests.findDigest(snapshot, id, id) != null);
   }
 
   @Test

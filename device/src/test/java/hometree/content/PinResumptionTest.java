@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
 import hometree.content.pin.PinReport;
+import hometree.model.Body;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordType;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -146,6 +149,10 @@ class PinResumptionTest extends CopyTestBase {
     List<Id> deletedFiles = List.of(publishFile("b", BYTES), publishFile("c", BYTES));
     laptop.pins.addPin("/Devices/nas", false);
     waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+    // As in a pin of an earlier release, which recorded no digest.
+    nas.replica.write(transaction ->
+        transaction.putResolved(
+            new RecordKey(file, Fields.SHA256), Body.ofTombstone(RecordType.PROPERTY)));
     nas.setConnected(false);
     byte[] editedBytes = createBytes(2, BYTES.length);
     nas.volume.renameFile(file, "renamed");

@@ -63,7 +63,9 @@ class PinTest extends ContentTestBase {
 
   @Test
   void interruptedDownloadIsReportedAndResumesAfterARestart() {
-    publishFile("a", OLD_BYTES);
+    nas.content.getDigest(publishFile("a", OLD_BYTES), "/a"); // Later reads are the download's.
+    household.replicateAll();
+    nas.volume.readByteCount.set(0);
     nas.volume.beforeRead =
         () -> {
           if (nas.volume.readByteCount.get() > OLD_BYTES.length / 2) {

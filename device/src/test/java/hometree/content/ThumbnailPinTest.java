@@ -93,9 +93,9 @@ class ThumbnailPinTest extends ContentTestBase {
         "the thumbnail has arrived",
         () -> {
           laptop.pins.addPin("/Devices", true);
-          return laptop.pins.createReport().totalBytes() == THUMBNAIL.length;
+          return laptop.pins.createReport().totalBytes()
+              == ThumbnailSource.markStable(THUMBNAIL).length;
         });
-
     laptop.setConnected(false);
     assertThat(getThumbnail(laptop, file)).isEqualTo(THUMBNAIL);
   }

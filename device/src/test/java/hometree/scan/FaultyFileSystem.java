@@ -198,6 +198,11 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public long readDriverBirthTime(VolumePath path) throws IOException {
+    return disk.readDriverBirthTime(path);
+  }
+
+  @Override
   public List<Path> listAlternativeRoots() {
     return disk.listAlternativeRoots();
   }

@@ -2,6 +2,13 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
 import hometree.scan.disk.FileStatus;
 import hometree.tree.Tree;
 import hometree.tree.report.DiskUsage;
@@ -57,6 +64,39 @@ class HardLinkUsageTest extends IdentityTestBase {
     assertUsageAfter("ln a/old a/kept; printf 2019 >> a/old", new Total(9, 1));
     assertUsageAfter("rm a/old*", new Total(9, 1));
     assertUsageAfter("ln a/kept a/new", new Total(9, 1));
+  }
+
+  /** An earlier release wrote no groups, which equals each file having its own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void linksThatWereRecordedSeparatelyAreGroupedAfterAStart(boolean hasBirthTimes)
+      throws Exception {
+    if (!hasBirthTimes) {
+      laptop.faults.statusFilter = HardLinkUsageTest::removeBirthTime;
+    }
+    runScript(
+        "mkdir a b c; printf beach > a/photo; cp -p a/photo a/copy;"
+            + " for v in a b c; do for i in $(seq 20); do ln a/photo $v/link$i; done; done");
+    addVolumes(laptop, "a", "b", "c");
+    laptop.volumes.rescanAll();
+    ReplicaSnapshot snapshot = laptop.replica.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    laptop.replica.write(transaction -> {
+      for (int row = 0; row < snapshot.getRowCount(); row++) {
+        if (table.getType(row) == RecordType.FILE) {
+          Id file = table.getRecordId(table.getRecord(row));
+          transaction.putResolved(
+              new RecordKey(file, Fields.LINK_GROUP), Body.ofText(file.toString()));
+        }
+      }
+      return 0;
+    });
+    assertThat(measureUsage(laptop)).isEqualTo(new Total(310, 62));
+
+    laptop.close();
+    laptop.start();
+
+    assertUsageAfter("true", new Total(10, 2));
   }
 
   private void assertUsageAfter(String script, Total expected) throws Exception {

@@ -7,13 +7,11 @@ import hometree.model.Revision;
 import hometree.platform.disk.NioFileSystem;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.VolumePath;
-import hometree.testing.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,15 +87,14 @@ class OutdatedObservationTest extends ScanTestBase {
     assertThat(laptop.listEntries()).doesNotContainKey("foreign");
   }
 
-  /** On macOS and before Linux 5.6, a pass holds no descriptor of the root. */
+  /** On macOS and before Linux 5.6, paths are resolved by name. */
   @Test
   void nameIsNotRecordedFromAFatCardThatLeavesBeforeTheCommitWithoutOpenat() throws IOException {
     laptop.fileSystems = root -> new NioFileSystem(root, /* hasBirthTimes= */ false);
     laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
     swapDiskDuringLookup();
 
-    Set<String> paths = laptop.listEntries().keySet();
-    KnownIssues.expectFailure("foreign", () -> assertThat(paths).doesNotContain("foreign"));
+    assertThat(laptop.listEntries()).doesNotContainKey("foreign");
   }
 
   /** Another disk is at the root from the lookup of "foreign" until the next check of the root. */

@@ -45,12 +45,6 @@ final class ComparerJob implements AutoCloseable {
     job.signal();
   }
 
-  /** See {@link CopyComparer#requestPinnedDigest}. */
-  void requestPinnedDigest(Id file) {
-    comparer.requestPinnedDigest(file);
-    job.signalAfter(STEP_DELAY);
-  }
-
   /** Looks for work that no commit announces: a drive that has returned, or a due retry. */
   void signal() {
     job.signal();

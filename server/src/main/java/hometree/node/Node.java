@@ -199,7 +199,7 @@ public final class Node implements AutoCloseable {
                 transport,
                 cacheDirectory,
                 Platform.detectPlatform().getProgramRunner()));
-    content.setDigestRequester(comparer::requestPinnedDigest);
+
     registerForClose(content.startCacheSync(scheduler));
     evictor = registerForClose(content.startEvictor(scheduler));
     pins =

@@ -141,7 +141,8 @@ final class ChainGrouper {
                 ids[i],
                 fingerprint,
                 holder,
-                context.rankAnnotations(row));
+                context.rankAnnotations(row),
+                holder.lineage() == null ? 0 : Fingerprint.findBirthTime(snapshot, row));
       } else {
         writer.removeRow(row);
       }

@@ -134,7 +134,9 @@ public final class CopyIndex {
           if (fileRow != NONE && Fingerprint.findCurrent(snapshot, fileRow) == null) {
             writer.removeRow(fileRow);
           }
-        } else if (field.equals(Fields.SHA256) || AnnotationIndex.isIndexedField(field)) {
+        } else if (field.equals(Fields.SHA256)
+            || field.equals(Fields.BIRTH_TIME)
+            || AnnotationIndex.isIndexedField(field)) {
           AnnotationIndex.addSubjects(table, row, field, editedRecords);
         }
       } else if (previous != NONE) {

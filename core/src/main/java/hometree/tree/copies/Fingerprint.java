@@ -10,6 +10,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.tree.column.Digests;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -75,6 +76,19 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
         .filter(row -> row != NONE && snapshot.getTable().getDataLength(row) >= DIGEST_BYTES)
         .mapToLong(row -> snapshot.getTable().readWinner(row).timestamp())
         .max();
+  }
+
+  /**
+   * Returns the {@link Fields#BIRTH_TIME} of the content version that {@code fileRow} lists, or 0.
+   */
+  public static long findBirthTime(ReplicaSnapshot snapshot, int fileRow) {
+    byte[] data = readProperty(snapshot, fileRow, Fields.BIRTH_TIME);
+    return data.length == Long.BYTES ? ByteBuffer.wrap(data).getLong() : 0;
+  }
+
+  public static Body encodeBirthTime(Id contentVersion, long birthTime) {
+    return Digests.encodeBody(
+        contentVersion, ByteBuffer.allocate(Long.BYTES).putLong(birthTime).array());
   }
 
   /** Returns the SHA-256 of {@code contentVersion} of {@code file}, deleted or not, or null. */

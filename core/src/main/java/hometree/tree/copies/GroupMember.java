@@ -11,4 +11,16 @@ record GroupMember(
     Id id,
     Fingerprint fingerprint,
     GroupingContext.Holder holder,
-    int annotationRank) {}
+    int annotationRank,
+    long birthTime) {
+  /** Returns whether an equal inode hash of {@code other} is a coincidence. */
+  boolean isSeparateFrom(GroupMember other) {
+    GroupingContext.Lineage lineage = holder.lineage();
+    return lineage != null
+        && (lineage.isSeparateFrom(other.holder.lineage())
+            || (birthTime != 0
+                && other.birthTime != 0
+                && birthTime != other.birthTime
+                && !holder.equals(other.holder)));
+  }
+}

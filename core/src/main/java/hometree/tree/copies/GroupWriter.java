@@ -165,12 +165,10 @@ final class GroupWriter {
       Long2IntMap indexesByKey) {
     GroupMember member = members.get(index);
     Fingerprint fingerprint = member.fingerprint();
-    GroupingContext.Lineage lineage = member.holder().lineage();
     long inodeKey = fingerprint.inodeHash();
     // The upper half of the key numbers the separate disks that have this inode hash.
-    while (lineage != null
-        && indexesByKey.containsKey(inodeKey)
-        && lineage.isSeparateFrom(members.get(indexesByKey.get(inodeKey)).holder().lineage())) {
+    while (indexesByKey.containsKey(inodeKey)
+        && member.isSeparateFrom(members.get(indexesByKey.get(inodeKey)))) {
       inodeKey += 1L << Integer.SIZE;
     }
     int storageIndex =

@@ -9,6 +9,7 @@ import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.Revision;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A request that has a result.
@@ -38,8 +39,11 @@ public record PeerRequest(
     return ofHashing(FrameType.VERIFY_DIGEST, key);
   }
 
-  public static PeerRequest ofQueueDigest(ContentKey key) {
-    return of(FrameType.QUEUE_DIGEST, Protocol.encodeKey(key), Protocol.BUSY_TIMEOUT);
+  public static PeerRequest ofRecordDigests(List<ContentKey> keys) {
+    ByteWriter payload = new ByteWriter().writeVarint(keys.size());
+    keys.forEach(key -> Protocol.writeKey(payload, key));
+    long byteCount = keys.stream().mapToLong(ContentKey::size).sum();
+    return of(FrameType.RECORD_DIGESTS, payload, getHashingTimeout(byteCount));
   }
 
   static PeerRequest ofVerifyChunks(ContentKey key, ChunkRun run) {
@@ -50,9 +54,11 @@ public record PeerRequest(
   }
 
   private static PeerRequest ofHashing(FrameType type, ContentKey key) {
-    Duration timeout =
-        Protocol.BUSY_TIMEOUT.plusSeconds(key.size() / SLOWEST_DISK_BYTES_PER_SECOND);
-    return of(type, Protocol.encodeKey(key), timeout);
+    return of(type, Protocol.encodeKey(key), getHashingTimeout(key.size()));
+  }
+
+  private static Duration getHashingTimeout(long byteCount) {
+    return Protocol.BUSY_TIMEOUT.plusSeconds(byteCount / SLOWEST_DISK_BYTES_PER_SECOND);
   }
 
   public static PeerRequest ofThumbnail(ContentKey key, ThumbnailSize size) {

@@ -41,6 +41,8 @@ public final class Protocol {
   /** The server closes a stream after this long without a request. */
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
+  public static final int MAX_DIGESTS_PER_REQUEST = 256;
+
   static final int MAX_REQUEST_BYTES = 16 << 10;
   static final int MAX_RESPONSE_BYTES = 4 << 20;
 
@@ -82,8 +84,11 @@ public final class Protocol {
      * with its disk. The result is empty.
      */
     VERIFY_CHUNKS,
-    /** A content key, whose digest the owner records in the background. The result is empty. */
-    QUEUE_DIGEST,
+    /**
+     * A list of content keys, whose digests the owner records in one commit. It skips the files
+     * that it cannot read. The result is empty.
+     */
+    RECORD_DIGESTS,
     /** A query of the catalog of a backup. The result is a page of its files. */
     BACKUP_QUERY
   }
@@ -91,7 +96,11 @@ public final class Protocol {
   private Protocol() {}
 
   static ByteWriter encodeKey(ContentKey key) {
-    return new ByteWriter().writeId(key.file()).writeId(key.version()).writeVarint(key.size());
+    return writeKey(new ByteWriter(), key);
+  }
+
+  static ByteWriter writeKey(ByteWriter writer, ContentKey key) {
+    return writer.writeId(key.file()).writeId(key.version()).writeVarint(key.size());
   }
 
   static ContentKey decodeKey(ByteReader reader) {

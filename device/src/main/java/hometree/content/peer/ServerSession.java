@@ -16,6 +16,7 @@ import hometree.model.HometreeException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -132,8 +133,10 @@ final class ServerSession {
       }
       case DIGEST -> provider.computeDigest(Protocol.decodeKey(request));
       case VERIFY_DIGEST -> provider.verifyDigest(Protocol.decodeKey(request));
-      case QUEUE_DIGEST -> {
-        provider.queueDigest(Protocol.decodeKey(request));
+      case RECORD_DIGESTS -> {
+        ContentKey[] keys = new ContentKey[request.readCount(Protocol.MAX_DIGESTS_PER_REQUEST)];
+        Arrays.setAll(keys, _ -> Protocol.decodeKey(request));
+        provider.recordDigests(List.of(keys));
         yield new byte[0];
       }
       case VERIFY_CHUNKS -> verifyChunks(request);

@@ -76,7 +76,7 @@ final class PinFetcher {
   PinFetcher(ContentService content, Executor executor) {
     this.executor = executor;
     this.content = content;
-    digestRequests = new DigestRequests(content);
+    digestRequests = new DigestRequests(content, executor);
     confirmations = new PinConfirmations(content);
     retained = new RetainedContent(content.getCache());
   }
@@ -123,10 +123,10 @@ final class PinFetcher {
                   fetchFiles(plan, missingBySource.getOrDefault(source, List.of()), isCancelled);
                   confirmations.confirmFiles(files, isCancelled);
                   confirmRenamedFiles(plan.getView().getSnapshot(), source, files, isCancelled);
-                  digestRequests.requestDigests(
-                      plan.getView().getSnapshot(), source, files, isCancelled);
+                  digestRequests.recordMissingDigests(
+                      plan.getView().getSnapshot(), files, isCancelled);
                 }));
-    digestRequests.retainSources(tasks.keySet());
+    digestRequests.retainFiles(plan);
     confirmedRenames.keySet().retainAll(tasks.keySet());
     sourcesWithUnconfirmedRenames.retainAll(tasks.keySet());
     return tasks;
@@ -179,7 +179,9 @@ final class PinFetcher {
   private void fetchFiles(PinPlan plan, List<PlannedFile> files, BooleanSupplier isCancelled) {
     Queue<PlannedFile> queue = new ConcurrentLinkedQueue<>(files);
     Map<String, Outage> outages = new ConcurrentHashMap<>();
-    Runnable worker = () -> fetchQueued(plan, queue, outages, isCancelled);
+    Map<PlannedFile, DigestRequests.Batch> batches =
+        digestRequests.createBatches(plan.getView().getSnapshot(), files);
+    Runnable worker = () -> fetchQueued(plan, queue, batches, outages, isCancelled);
     Futures.awaitResult(
         CompletableFuture.allOf(
             Stream.generate(() -> CompletableFuture.runAsync(worker, executor))
@@ -238,6 +240,7 @@ final class PinFetcher {
   private void fetchQueued(
       PinPlan plan,
       Queue<PlannedFile> queue,
+      Map<PlannedFile, DigestRequests.Batch> batches,
       Map<String, Outage> outages,
       BooleanSupplier isCancelled) {
     for (PlannedFile file = queue.poll();
@@ -253,6 +256,11 @@ final class PinFetcher {
         continue;
       }
       try {
+        // The digest comes first, so that no pin is ready while a rename can hide an edit.
+        DigestRequests.Batch batch = batches.get(file);
+        if (batch != null) {
+          batch.awaitDigests(isCancelled);
+        }
         file.item().store().copyPinned(file.key(), isCancelled);
         outages.remove(file.device());
         if (file.lacksThumbnail()) {

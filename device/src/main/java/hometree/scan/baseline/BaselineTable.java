@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -384,5 +385,16 @@ public final class BaselineTable {
 
   private static ByteWriter startKey(Id volume) {
     return KeySpace.SCAN.startKey().writeByte('b').writeId(volume);
+  }
+
+  /** Visits each entry that has a baseline, without holding the lock during {@code action}. */
+  public void forEachEntry(BiConsumer<Id, Baseline> action) {
+    copyUsedSlots().stream()
+        .forEach(slot -> {
+          Baseline baseline = findBySlot(slot);
+          if (baseline != null) {
+            action.accept(getId(slot), baseline);
+          }
+        });
   }
 }

@@ -358,4 +358,10 @@ public final class EditBatch {
     filling.hasDiskChanges = true;
     filling.addEntry(entry);
   }
+
+  /** Commits this batch, and then groups the hard links that were recorded separately. */
+  public void mergeLinkGroups() {
+    commit();
+    new LinkGroupMerger(replica, baselines, writer.disks()).mergeGroups();
+  }
 }

@@ -60,8 +60,9 @@ final class HardLinkWriter {
     for (ChangedFile file : changedFiles) {
       Id link = findLink(file.id(), file.status().identity(), file.status());
       if (link != null || file.wasLinked()) {
-        String group = link == null ? transaction.getNextId().toString() : readGroup(link);
-        if (!group.equals(readGroup(file.id()))) {
+        String group =
+            link == null ? transaction.getNextId().toString() : readGroup(transaction, link);
+        if (!group.equals(readGroup(transaction, file.id()))) {
           transaction.putResolved(new RecordKey(file.id(), Fields.LINK_GROUP), Body.ofText(group));
         }
       }
@@ -89,7 +90,7 @@ final class HardLinkWriter {
         || transaction.findState(new RecordKey(file, Fields.LINK_GROUP)) != null;
   }
 
-  private String readGroup(Id file) {
+  static String readGroup(Transaction transaction, Id file) {
     RecordState state = transaction.findState(new RecordKey(file, Fields.LINK_GROUP));
     return state == null ? file.toString() : state.winner().body().decodeText();
   }

@@ -68,7 +68,8 @@ final class ComparisonQueue {
 
   /**
    * The fingerprinted files of volumes with a pool or an overlay. Their recorded storage depends on
-   * the mounts and the release that hashed them, so each run of the device checks it once.
+   * the mounts and the release that hashed them, so each run of the device checks it once. Also
+   * those that lack their driver's birth time.
    */
   final RoaringBitmap uncheckedStorageRows = new RoaringBitmap();
 
@@ -262,16 +263,25 @@ final class ComparisonQueue {
         volumes.stream().filter(volume -> !storageCheckVolumes.contains(volume)).toList();
     LocalFiles.StorageProbe probe = localFiles.createStorageProbe();
     uncheckedVolumes.forEach(probe::recordDisk);
-    List<Id> unionVolumes = uncheckedVolumes.stream().filter(probe::hasUnionMount).toList();
+    ReplicaSnapshot snapshot = view.getSnapshot();
+    queueStorageChecks(
+        view, uncheckedVolumes.stream().filter(probe::hasUnionMount).toList(), _ -> true);
+    queueStorageChecks(
+        view,
+        uncheckedVolumes.stream().filter(probe::hasDriverBirthTimes).toList(),
+        row -> Fingerprint.findBirthTime(snapshot, row) == 0);
     storageCheckVolumes.addAll(volumes);
-    if (unionVolumes.isEmpty()) {
+  }
+
+  private void queueStorageChecks(TreeView view, List<Id> volumes, IntPredicate needsCheck) {
+    if (volumes.isEmpty()) {
       return;
     }
     ReplicaSnapshot snapshot = view.getSnapshot();
     IntStream.range(0, snapshot.getRowCount())
         .filter(row -> snapshot.getTable().getType(row) == RecordType.FILE && snapshot.isLive(row))
-        .filter(new VolumeFilter(view, unionVolumes))
-        .filter(row -> Fingerprint.findCurrent(snapshot, row) != null)
+        .filter(new VolumeFilter(view, volumes))
+        .filter(row -> Fingerprint.findCurrent(snapshot, row) != null && needsCheck.test(row))
         .forEach(uncheckedStorageRows::add);
   }
 

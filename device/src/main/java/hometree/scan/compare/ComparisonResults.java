@@ -47,6 +47,17 @@ final class ComparisonResults {
         fingerprint
             .withStorage(storage.inodeIdentity(), storage.isOnNetworkMount())
             .encodeBody(file.contentVersion()));
+    addBirthTime(file, storage);
+  }
+
+  void addBirthTime(Revision file, Storage storage) {
+    if (storage.driverBirthTime() != 0
+        && storage.driverBirthTime()
+            != Fingerprint.findBirthTime(snapshot, findRow(file.key().subject()))) {
+      properties.put(
+          new RecordKey(file.key().subject(), Fields.BIRTH_TIME),
+          Fingerprint.encodeBirthTime(file.contentVersion(), storage.driverBirthTime()));
+    }
   }
 
   void addWithdrawal(Revision file) {

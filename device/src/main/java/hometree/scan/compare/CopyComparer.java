@@ -57,12 +57,7 @@ public final class CopyComparer {
     FINGERPRINT,
     STORAGE_CHECK,
     VERIFICATION,
-    CONFIRMATION,
-    PINNED_DIGEST;
-
-    boolean isRequest() {
-      return this == REQUESTED_DIGEST || this == PINNED_DIGEST;
-    }
+    CONFIRMATION
   }
 
   /**
@@ -78,7 +73,6 @@ public final class CopyComparer {
   private final ComparisonQueue queue;
   private final UnmarkedDiskSearch unmarkedDisks;
   private final NavigableSet<Id> requestedFiles = new ConcurrentSkipListSet<>();
-  private final NavigableSet<Id> pinnedFiles = new ConcurrentSkipListSet<>();
 
   /** The jobs that a step left unfinished, so that a huge file delays only its own kind. */
   private final Map<Purpose, Job> suspendedJobs = new EnumMap<>(Purpose.class);
@@ -112,17 +106,11 @@ public final class CopyComparer {
     requestedFiles.add(file);
   }
 
-  /** As {@link #requestDigest}, for a file that a device has pinned, after all other work. */
-  public void requestPinnedDigest(Id file) {
-    pinnedFiles.add(file);
-  }
-
   /** Returns whether every local file that needs it has been compared, or could not be read. */
   public boolean isIdle() {
     // A step sets the flag before it takes work, and clears it after it has committed the results.
     return !isWorking
         && requestedFiles.isEmpty()
-        && pinnedFiles.isEmpty()
         && !queue.isBehind(replica.getSnapshot())
         && !unmarkedDisks.isBehind(replica.getSnapshot())
         && !isWorking;
@@ -204,7 +192,6 @@ public final class CopyComparer {
             case STORAGE_CHECK -> queue.uncheckedStorageRows.isEmpty();
             case VERIFICATION -> queue.unverifiedRows.isEmpty();
             case CONFIRMATION -> queue.unconfirmedRows.isEmpty();
-            case PINNED_DIGEST -> pinnedFiles.isEmpty();
           };
       if (!isEmpty || suspendedJobs.containsKey(purpose)) {
         return purpose;
@@ -277,8 +264,7 @@ public final class CopyComparer {
       int row =
           switch (purpose) {
             case WITHDRAWAL -> removeFirst(queue.unprovenRows);
-            case REQUESTED_DIGEST -> takeRequestedRow(requestedFiles);
-            case PINNED_DIGEST -> takeRequestedRow(pinnedFiles);
+            case REQUESTED_DIGEST -> takeRequestedRow();
             case FINGERPRINT -> removeFirst(queue.candidateRows);
             case STORAGE_CHECK -> removeFirst(queue.uncheckedStorageRows);
             case VERIFICATION -> removeFirst(queue.unverifiedRows);
@@ -287,8 +273,8 @@ public final class CopyComparer {
       return row != NONE && snapshot.isLive(row) ? snapshot.getTable().readWinner(row) : null;
     }
 
-    private int takeRequestedRow(NavigableSet<Id> files) {
-      RecordKey file = RecordKey.ofEntity(files.removeFirst());
+    private int takeRequestedRow() {
+      RecordKey file = RecordKey.ofEntity(requestedFiles.removeFirst());
       if (!Objects.equals(snapshot.findWinner(file), replica.getSnapshot().findWinner(file))) {
         laterRequests.add(file.subject());
         return NONE;
@@ -317,7 +303,7 @@ public final class CopyComparer {
         }
       } catch (HometreeException e) {
         LOG.debug("cannot hash file {}: {}", file.key().subject(), e.getMessage());
-        if (!purpose.isRequest() && row != NONE) {
+        if (purpose != Purpose.REQUESTED_DIGEST && row != NONE) {
           queue.deferRow(row, purpose == Purpose.CONFIRMATION);
         }
       }
@@ -334,7 +320,7 @@ public final class CopyComparer {
       boolean isNeeded =
           switch (purpose) {
             case WITHDRAWAL -> false;
-            case REQUESTED_DIGEST, PINNED_DIGEST ->
+            case REQUESTED_DIGEST ->
                 Digests.findDigest(snapshot, id, file.contentVersion()) == null;
             case FINGERPRINT -> recorded == null;
             case STORAGE_CHECK -> recorded != null && localFiles.findUnverified(id) == null;
@@ -348,6 +334,7 @@ public final class CopyComparer {
       // A fingerprint's timestamp says when the file was verified, so a correction hashes it too.
       if (purpose == Purpose.STORAGE_CHECK
           && hasStorage(Objects.requireNonNull(recorded), storage)) {
+        results.addBirthTime(file, storage);
         return null;
       }
       if (isExpected != null && unverified != null) {
@@ -363,13 +350,13 @@ public final class CopyComparer {
               if (withdrawn != null) {
                 output.addFingerprint(file, withdrawn, storage);
               }
-              if (purpose.isRequest()) {
+              if (purpose == Purpose.REQUESTED_DIGEST) {
                 output.addDigest(file, digest);
               }
             });
       }
       FileHasher wholeFile = FileHasher.ofWholeFile(file);
-      if (purpose.isRequest()) {
+      if (purpose == Purpose.REQUESTED_DIGEST) {
         return new Job(file, wholeFile, (output, digest) -> output.addDigest(file, digest));
       }
       if (recorded != null && (purpose != Purpose.STORAGE_CHECK || recorded.hasDigest())) {

@@ -46,6 +46,12 @@ public final class VerificationRecorder {
             transaction,
             new RecordKey(id, Fields.FINGERPRINT),
             fingerprint.encodeBody(file.contentVersion()));
+        if (storage.driverBirthTime() != 0) {
+          Digests.putIfCurrent(
+              transaction,
+              new RecordKey(id, Fields.BIRTH_TIME),
+              Fingerprint.encodeBirthTime(file.contentVersion(), storage.driverBirthTime()));
+        }
       }
       return Digests.putIfCurrent(
           transaction,

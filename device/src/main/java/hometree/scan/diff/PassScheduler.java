@@ -310,6 +310,7 @@ public final class PassScheduler implements Pass.PendingChanges {
       if (mayHaveForks) {
         ForkRepair.finishFullPass(context);
         deletionLog.repairReusedPaths();
+        context.batch().mergeLinkGroups();
 
         mayHaveForks = requestedKind != null;
       }

@@ -128,8 +128,8 @@ public interface VolumeFileSystem {
 
   /**
    * Resolves all paths in the directory that is the root now, until {@link #releaseRoot}. While
-   * another one is at the root's path, reading the root's status fails. Idempotent; a system
-   * without directory descriptors ignores it.
+   * another one is at the root's path, reading the root's status fails. A nested FAT disk stays
+   * mounted from its first reading. Idempotent; a system without directory descriptors ignores it.
    */
   default void holdRoot() {}
 
@@ -284,6 +284,14 @@ public interface VolumeFileSystem {
    * 0 if it is unknown.
    */
   default long readDiskSerial() throws IOException {
+    return 0;
+  }
+
+  /**
+   * Returns the birth time that a driver omits from the status of {@code path}, in its own unit, or
+   * 0.
+   */
+  default long readDriverBirthTime(VolumePath path) throws IOException {
     return 0;
   }
 

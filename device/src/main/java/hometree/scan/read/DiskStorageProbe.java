@@ -98,7 +98,12 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
               || (layerStatus == null && scanner.getFileSystem().mayHaveLowerLayerOrigin(path))
               || (kind == VolumeMount.Kind.POOL && hasBranchInVolume(scanner, mountPoint));
       return new LocalFiles.Storage(
-          inode.hasChangeTime() ? inode.identity() : 0, mayBeAlias, status.placeholder());
+          inode.hasChangeTime() ? inode.identity() : 0,
+          mayBeAlias,
+          status.placeholder(),
+          kind == VolumeMount.Kind.LOCAL && status.hasChangeTime() && !status.hasUniqueIdentity()
+              ? scanner.getFileSystem().readDriverBirthTime(path)
+              : 0);
     } catch (IOException e) {
       throw new HometreeException(
           ErrorCode.OWNER_UNREACHABLE,
@@ -114,6 +119,19 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
             .anyMatch(mount ->
                 mount.getValue().kind() == VolumeMount.Kind.POOL
                     || scanner.getFileSystem().isInOverlay(mount.getKey()));
+  }
+
+  @Override
+  public boolean hasDriverBirthTimes(Id volume) {
+    VolumeFileSystem fileSystem =
+        InodeEvidence.findRecorded(replica.getSnapshot(), volume) == InodeEvidence.EXACT
+            ? null
+            : findMounted(volume);
+    try {
+      return fileSystem != null && fileSystem.readDriverBirthTime(VolumePath.ROOT) != 0;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   @Override

@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public class NioFileSystem extends UnixFileSystem {
   private static final String ATTRIBUTES =
-      "unix:mode,size,lastModifiedTime,ctime,creationTime,ino,dev";
+      "unix:mode,size,lastModifiedTime,ctime,creationTime,ino,dev,fileKey";
+
+  /** A rename between the two lookups of {@link #readHeldAttributes} makes them differ once. */
+  private static final int MAX_LOOKUP_ATTEMPTS = 8;
 
   private final Path root;
   private final boolean hasBirthTimes;
@@ -77,10 +80,38 @@ public class NioFileSystem extends UnixFileSystem {
       hasStableInodesByDevice.clear();
     }
     try {
-      return path.isRoot() ? readAttributes(root) : readAttributes(resolve(path), NOFOLLOW_LINKS);
+      Path file = path.isRoot() ? root : resolve(path);
+      FileStatus status = readHeldAttributes(path, file);
+      return holdNestedDisk(path, status) ? readHeldAttributes(path, file) : status;
     } catch (NoSuchFileException e) {
       return null;
     }
+  }
+
+  @Override
+  public void holdRoot() {
+    super.holdRoot();
+    try {
+      heldDirectories.holdDirectory(VolumePath.ROOT);
+    } catch (IOException unreadableRoot) {
+      // The check of the volume that follows reports it.
+    }
+  }
+
+  /** Reads the status of {@code file}, which is at {@code path}, on the disk that a pass holds. */
+  private @Nullable FileStatus readHeldAttributes(VolumePath path, Path file) throws IOException {
+    for (int attempt = 0; attempt < MAX_LOOKUP_ATTEMPTS; attempt++) {
+      Map<String, Object> attributes =
+          path.isRoot() ? findAttributes(file) : findAttributes(file, NOFOLLOW_LINKS);
+      if (attributes == null && path.isRoot()) {
+        return null;
+      }
+      if (heldDirectories.isOnHeldDisk(
+          path, attributes == null ? null : attributes.get("fileKey"))) {
+        return decodeStatus(file, attributes);
+      }
+    }
+    throw new IOException("another disk has taken its place during the scan");
   }
 
   @Override
@@ -91,7 +122,7 @@ public class NioFileSystem extends UnixFileSystem {
       for (Path entry : entries) {
         FileStatus status = null;
         try {
-          status = readAttributes(entry, NOFOLLOW_LINKS);
+          status = readHeldAttributes(directory.resolve(NativePaths.getName(entry)), entry);
         } catch (IOException e) {
           failures.addFailure(NativePaths.getName(entry), e);
         }
@@ -180,7 +211,7 @@ public class NioFileSystem extends UnixFileSystem {
     Path directory = root;
     for (FileName name : path.getNames()) {
       directory = NativePaths.resolve(directory, name);
-      FileStatus status = readAttributes(directory, NOFOLLOW_LINKS);
+      FileStatus status = decodeStatus(directory, findAttributes(directory, NOFOLLOW_LINKS));
       if (status == null || !status.isDirectory()) {
         throw new NoSuchFileException(path.toString());
       }
@@ -188,11 +219,18 @@ public class NioFileSystem extends UnixFileSystem {
     return directory;
   }
 
-  private @Nullable FileStatus readAttributes(Path path, LinkOption... options) throws IOException {
-    Map<String, Object> attributes;
+  private static @Nullable Map<String, Object> findAttributes(Path path, LinkOption... options)
+      throws IOException {
     try {
-      attributes = Files.readAttributes(path, ATTRIBUTES, options);
+      return Files.readAttributes(path, ATTRIBUTES, options);
     } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+
+  private @Nullable FileStatus decodeStatus(Path path, @Nullable Map<String, Object> attributes)
+      throws IOException {
+    if (attributes == null) {
       return null;
     }
     RecordType type = InodeAttributes.decodeType((Integer) requireNonNull(attributes.get("mode")));

@@ -21,10 +21,40 @@ public abstract class UnixFileSystem extends DirectoryFileSystem {
 
   private final Path rootPath;
   private volatile Set<VolumePath> remoteMountPoints = Set.of();
+  private volatile Set<VolumePath> localMountPoints = Set.of();
+  final HeldDirectories heldDirectories;
 
   public UnixFileSystem(Path root) {
     super(root);
     rootPath = root;
+    heldDirectories = new HeldDirectories(root);
+  }
+
+  @Override
+  public void holdRoot() {
+    heldDirectories.startHolding();
+  }
+
+  @Override
+  public void releaseRoot() {
+    heldDirectories.releaseDirectories();
+  }
+
+  /**
+   * Holds the nested disk of {@code path} if {@code status} shows FAT, whose directories tell no
+   * disk from another. Returns whether it was not held before, so that the status must be read
+   * again.
+   */
+  protected final boolean holdNestedDisk(VolumePath path, @Nullable FileStatus status)
+      throws IOException {
+    if (status == null || status.hasChangeTime()) {
+      return false;
+    }
+    VolumePath mountPoint = path;
+    while (!mountPoint.isRoot() && !localMountPoints.contains(mountPoint)) {
+      mountPoint = mountPoint.getParent();
+    }
+    return !mountPoint.isRoot() && heldDirectories.holdDirectory(mountPoint);
   }
 
   @Override
@@ -34,6 +64,11 @@ public abstract class UnixFileSystem extends DirectoryFileSystem {
         mounts.entrySet().stream()
             .filter(
                 mount -> !mount.getKey().isRoot() && REMOTE_KINDS.contains(mount.getValue().kind()))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toUnmodifiableSet());
+    localMountPoints =
+        mounts.entrySet().stream()
+            .filter(mount -> mount.getValue().kind() == VolumeMount.Kind.LOCAL)
             .map(Map.Entry::getKey)
             .collect(Collectors.toUnmodifiableSet());
     return mounts;

@@ -139,6 +139,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   @Override
   public void holdRoot() {
+    super.holdRoot();
     long descriptor = heldRoot.get() == null ? openAt(AT_FDCWD, root, O_PATH | O_DIRECTORY, 0) : -1;
     if (descriptor >= 0 && !heldRoot.compareAndSet(null, new HeldRoot((int) descriptor))) {
       closeDescriptor(descriptor);
@@ -147,6 +148,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   @Override
   public void releaseRoot() {
+    super.releaseRoot();
     HeldRoot held = heldRoot.getAndSet(null);
     if (held != null) {
       held.releaseReference();
@@ -155,7 +157,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   @Override
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
-    return filterByLetterCase(path, lookUpStatus(path));
+    FileStatus status = lookUpStatus(path);
+    return filterByLetterCase(path, holdNestedDisk(path, status) ? lookUpStatus(path) : status);
   }
 
   @Override
@@ -192,6 +195,24 @@ public final class LinuxFileSystem extends UnixFileSystem {
       return readMagic(descriptor, path) == EXT4_MAGIC
           ? readStatfsField(descriptor, F_FSID, path)
           : super.readDiskSerial();
+    } finally {
+      closeDescriptor(descriptor);
+    }
+  }
+
+  /** ntfs-3g gives it as an extended attribute, which no listing of attributes includes. */
+  @Override
+  public long readDriverBirthTime(VolumePath path) throws IOException {
+    int descriptor = requireSuccess(openPath(path, O_PATH | O_NOFOLLOW), path);
+    byte[] name = "system.ntfs_crtime\0".getBytes(US_ASCII);
+    byte[] link = ("/proc/self/fd/" + descriptor + "\0").getBytes(US_ASCII);
+    try (NativeBuffer buffer = NativeBuffer.allocate(Long.BYTES + name.length + link.length)) {
+      buffer.bytes().putLong(0).put(name).put(link);
+      long nameAddress = buffer.address() + Long.BYTES;
+      long length =
+          Syscall.GETXATTR.invoke(
+              nameAddress + name.length, nameAddress, buffer.address(), Long.BYTES, 0);
+      return length == Long.BYTES ? buffer.bytes().getLong(0) : 0;
     } finally {
       closeDescriptor(descriptor);
     }

@@ -157,6 +157,33 @@ class CaptureDateTest extends ScanTestBase {
     assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(takenSeconds);
   }
 
+  /** Both histories leave the same disk, and records without any deletion. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dateOfAnUnknownSidecarStaysOnAVolumeWithoutDeletions(boolean isDateInUnscannedSidecar)
+      throws IOException {
+    writeXmpSidecar("a.xmp", isDateInUnscannedSidecar ? "" : "1999-01-01T10:00:00");
+    Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
+    laptop.faults.beforeReadingStatus =
+        path -> {
+          if (isDateInUnscannedSidecar && path.toString().equals("a.jpg.xmp")) {
+            writeXmpSidecar("a.jpg.xmp", "1999-01-01T10:00:00");
+          }
+        };
+    Id volume = attachFiles().id();
+    laptop.faults.beforeReadingStatus = _ -> {};
+    assertThat(laptop.findEntry("a.jpg.xmp")).isNull();
+    byte[] key = SidecarState.getKey(volume, laptop.findEntry("a.xmp").key().subject());
+    laptop.replica.getStore().write(List.of(new Mutation(key, null)), true);
+
+    Files.deleteIfExists(disk.resolve("a.jpg.xmp"));
+    Files.writeString(disk.resolve("a.xmp"), "<x:xmpmeta xmlns:x='adobe:ns:meta/'/>");
+    laptop.rescan();
+
+    assertThat(laptop.findEntry("a.jpg").body().takenSeconds())
+        .isEqualTo(LocalDateTime.of(1999, 1, 1, 10, 0).toEpochSecond(ZoneOffset.UTC));
+  }
+
   @Test
   void dateSurvivesASidecarThatIsDeletedOrArchived() throws IOException {
     String json = "{\"photoTakenTime\": {\"timestamp\": \"" + SECONDS + "\"}}";
