@@ -42,6 +42,10 @@ final class Dispatcher extends Handler.Abstract {
   /** With these, a paired client follows and ends a recovery. They reveal no name during it. */
   private static final Set<String> RECOVERY_ROUTES = Set.of("GET /v1/status", "POST /v1/bundle");
 
+  /** They read the tree like a GET, and have a body only because their arguments are large. */
+  private static final Set<String> QUERY_PATHS =
+      Set.of("/v1/offline/delta", "/v1/offline/excluded");
+
   /** They work while a restored device withholds its tree, to repair it or to read its disks. */
   private static final List<String> TREELESS_PATHS =
       List.of(
@@ -112,7 +116,9 @@ final class Dispatcher extends Handler.Abstract {
         sessions.awaitReadable(requestToken, allowStale);
       }
       Response target =
-          route.checksSession() && Set.of("GET", "PROPFIND").contains(route.method())
+          route.checksSession()
+                  && (Set.of("GET", "PROPFIND").contains(route.method())
+                      || QUERY_PATHS.contains(route.path()))
               ? new VerifiedResponse(request, response, replica)
               : response;
       try (Exchange exchange =
