@@ -39,6 +39,7 @@ final class HeldDirectories {
   }
 
   /** Opens {@code directory} if a pass runs, and returns whether this call has opened it. */
+  @SuppressWarnings("StreamResourceLeak") // releaseDirectory closes it.
   boolean holdDirectory(VolumePath directory) throws IOException {
     if (!isActive || streams.containsKey(directory)) {
       return false;
