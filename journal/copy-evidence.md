@@ -7,6 +7,10 @@
 `experiments/copy-records/NominationCosts` generates 3 million files with log-normal sizes per kind (29 TB), of which 1.49 million are in groups of copies. Size and kind nominate 368,422 more:
 177,778 photos, 133,915 source files, 53,456 documents, 572 songs, 5 videos and 2,696 others. An equal name or mtime would have nominated 10,595 of them. Their owners read 310 GB once, 1% of the household.
 
+That is 35 minutes of one hard disk at 150 MB/s, and 30 more for the seeks at 200 IOPS (computed), once, spread over the owners at idle priority. A hash of the first block as a stage before it would save only the first half, and cost a second kind of record, so it was not built.
+The share grows with the household, because photos compete for the same 5 million sizes: at 30 million files most photos are nominated. That stage would then pay off.
+`bench` skips the synthetic files over 256 KB unless it gets `--compare-large-files`, since one machine would hash for all 14 devices. Denying reads was rejected there: scenarios need capture dates and content, and failed files are retried during the measurement.
+
 | Record of such a file | Checkpoint | Per file |
 |---|---|---|
 | None | 89.5 MB | |

@@ -100,7 +100,7 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
       return new LocalFiles.Storage(
           inode.hasChangeTime() ? inode.identity() : 0,
           mayBeAlias,
-          status.placeholder(),
+          status.placeholder() || inode.placeholder(),
           kind == VolumeMount.Kind.LOCAL && status.hasChangeTime() && !status.hasUniqueIdentity()
               ? scanner.getFileSystem().readDriverBirthTime(path)
               : 0);

@@ -47,6 +47,27 @@ final class SyntheticFileSystem implements VolumeFileSystem {
     return node == DirectoryIndex.ABSENT ? null : index.getStatus(node);
   }
 
+  /** Only the comparison of copies asks for this status, and it skips a placeholder. */
+  @Override
+  public @Nullable FileStatus readStatusWithoutLayerNumber(VolumePath path) throws IOException {
+    FileStatus status = readStatus(path);
+    if (status == null
+        || status.size() <= SyntheticVolume.MAX_COMPARED_BYTES
+        || !Files.exists(root.resolve(SyntheticVolume.UNCOMPARED_NAME))) {
+      return status;
+    }
+    return new FileStatus(
+        status.type(),
+        status.size(),
+        status.modifiedMillis(),
+        status.identity(),
+        status.changeStamp(),
+        status.mountId(),
+        status.changedMillis(),
+        status.hasUniqueIdentity(),
+        /* placeholder= */ true);
+  }
+
   @Override
   public void listDirectory(VolumePath directory, BiConsumer<FileName, FileStatus> visitor)
       throws IOException {

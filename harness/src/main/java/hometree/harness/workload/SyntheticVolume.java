@@ -17,6 +17,10 @@ import java.nio.file.StandardCopyOption;
 public final class SyntheticVolume implements GeneratedVolume {
   static final String DESCRIPTOR_NAME = "synthetic-volume.json";
   static final String UNREADABLE_NAME = "unreadable";
+  static final String UNCOMPARED_NAME = "uncompared";
+
+  /** The largest file that its device compares with others after {@link #setLargeFilesCompared}. */
+  static final int MAX_COMPARED_BYTES = 256 << 10;
 
   /**
    * The content of the descriptor file.
@@ -75,6 +79,22 @@ public final class SyntheticVolume implements GeneratedVolume {
   public SyntheticVolume denyReads() {
     try {
       Files.write(directory.resolve(UNREADABLE_NAME), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return this;
+  }
+
+  /**
+   * Sets whether its device compares the files beyond {@link #MAX_COMPARED_BYTES} to find copies.
+   */
+  public SyntheticVolume setLargeFilesCompared(boolean isCompared) {
+    try {
+      if (isCompared) {
+        Files.deleteIfExists(directory.resolve(UNCOMPARED_NAME));
+      } else {
+        Files.write(directory.resolve(UNCOMPARED_NAME), new byte[0]);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

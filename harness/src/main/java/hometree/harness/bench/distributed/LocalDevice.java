@@ -93,7 +93,8 @@ final class LocalDevice {
 
   SyntheticVolume openVolume(GroundTruth truth) {
     return SyntheticVolume.openOrCreate(
-        options.directory.resolve("files"), truth.getVolumeSpec(options.index, 0));
+            options.directory.resolve("files"), truth.getVolumeSpec(options.index, 0))
+        .setLargeFilesCompared(false);
   }
 
   /** Replicates all volumes, and restarts the device so that its first round is cold. */

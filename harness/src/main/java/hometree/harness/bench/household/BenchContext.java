@@ -58,7 +58,7 @@ public final class BenchContext {
             directory,
             DevicePlan.planHousehold(settings.deviceCount, settings.fileCount, settings.seed),
             limits,
-            settings.realFiles);
+            settings);
     household = started;
     setupTimes.put("started_seconds", stopwatch.getSeconds());
     reportProgress("scanning and replicating");

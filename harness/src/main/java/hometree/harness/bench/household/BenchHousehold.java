@@ -48,7 +48,7 @@ public final class BenchHousehold implements AutoCloseable {
 
   /** Starts the devices, reusing any state in {@code directory}. No new volume is added yet. */
   public BenchHousehold(
-      Path directory, List<DevicePlan> plans, DeviceLimits limits, boolean realFiles) {
+      Path directory, List<DevicePlan> plans, DeviceLimits limits, BenchSettings settings) {
     processes =
         LocalHousehold.start(
             directory,
@@ -57,11 +57,12 @@ public final class BenchHousehold implements AutoCloseable {
                 .toList());
     devices =
         Concurrency.mapInParallel(
-            plans, plan -> createDevice(plan, directory.resolve(plan.name()), realFiles));
+            plans, plan -> createDevice(plan, directory.resolve(plan.name()), settings));
     StandardFolders.createFolders(getNas().getClient());
   }
 
-  private BenchDevice createDevice(DevicePlan plan, Path directory, boolean realFiles) {
+  private BenchDevice createDevice(DevicePlan plan, Path directory, BenchSettings settings) {
+    boolean realFiles = settings.realFiles;
     Path volumeDirectory = directory.resolve("files");
     if (realFiles && Files.exists(volumeDirectory)) {
       throw new HarnessException(
@@ -70,7 +71,8 @@ public final class BenchHousehold implements AutoCloseable {
     GeneratedVolume volume =
         realFiles
             ? RealVolume.create(volumeDirectory, plan.volume())
-            : SyntheticVolume.openOrCreate(volumeDirectory, plan.volume());
+            : SyntheticVolume.openOrCreate(volumeDirectory, plan.volume())
+                .setLargeFilesCompared(settings.compareLargeFiles);
     Path inbox = Directories.createRecursively(directory.resolve(BenchDevice.INBOX_VOLUME_NAME));
     BenchDevice device = new BenchDevice(plan, processes.getDevice(plan.name()), volume, inbox);
     // An interrupted run may have left the device paused.

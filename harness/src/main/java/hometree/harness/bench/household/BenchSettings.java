@@ -45,6 +45,13 @@ public final class BenchSettings {
   @Option(names = "--real-files", description = "Write real files in place of synthetic volumes.")
   public boolean realFiles;
 
+  // Off by default because the reference household then hashes 310 GB before the first scenario.
+  // Turn it on to time that, or to get the records of those files: see journal/copy-evidence.md.
+  @Option(
+      names = "--compare-large-files",
+      description = "Let devices also compare synthetic files over 256 KB to find copies.")
+  public boolean compareLargeFiles;
+
   @Option(names = "--uncapped-phones", description = "Run phones with the limits of computers.")
   public boolean uncappedPhones;
 

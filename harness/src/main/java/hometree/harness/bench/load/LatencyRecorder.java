@@ -1,6 +1,7 @@
 package hometree.harness.bench.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.harness.HarnessException;
 import hometree.harness.Json;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -19,6 +20,13 @@ public final class LatencyRecorder {
     histograms
         .computeIfAbsent(label, _ -> new SynchronizedHistogram(SIGNIFICANT_DIGITS))
         .recordValue(microseconds);
+  }
+
+  /** Throws {@link HarnessException} unless {@code label} has a sample. */
+  public void requireSamples(String label) {
+    if (!histograms.containsKey(label)) {
+      throw new HarnessException("a round has no sample for " + label + "; raise --seconds");
+    }
   }
 
   /** Returns the count, median, 99th percentile and maximum of each label. */

@@ -51,7 +51,7 @@ final class HouseholdDriver {
     DeviceLimits limits = new DeviceLimits(settings, null);
     limits.skipHosts(index * Math.max(MIN_DEVICE_COUNT, settings.deviceCount));
     context = new BenchContext(settings, limits, directory);
-    household = new BenchHousehold(directory, plans, limits, settings.realFiles);
+    household = new BenchHousehold(directory, plans, limits, settings);
     household.addVolumes(household.getDevices());
     household.waitUntilIdle();
   }

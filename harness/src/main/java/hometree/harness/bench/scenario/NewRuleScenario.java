@@ -74,6 +74,7 @@ final class NewRuleScenario {
           (scheduledNanos, random) -> requestFirstPage(device, latencies, scheduledNanos, random));
       Concurrency.sleep(duration);
     }
+    latencies.requireSamples(device.getClassLabel());
   }
 
   private void requestFirstPage(
