@@ -1,5 +1,6 @@
 package hometree.harness.bench.listing;
 
+import hometree.tree.report.DiskUsage;
 import hometree.harness.bench.load.LatencyRecorder;
 import hometree.index.FileImageStore;
 import hometree.index.OffHeapPageAllocator;
@@ -28,7 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Times a new process on a stored household with 200 rule folders: their first and later pages,
- * unseen searches, and pages during a backlog. The arguments are a state directory and a number of
+ * unseen searches, disk usage, and pages during a backlog. The arguments are a state directory and a number of
  * files, of which a third are copies. If the directory is missing, the run only fills it. The
  * backlog changes it, so time a copy.
  */
@@ -39,6 +40,9 @@ public final class ColdStartBenchmark {
   private static final List<String> KINDS = List.of("photo", "video", "photo", "document", "audio");
   private static final List<String> WORDS =
       List.of("4711", "report", "img", "invoice", "todo", "scan", "holiday");
+
+  /** No name has the first ones, and a few have the others. */
+  private static final List<String> RARE_WORDS = List.of("zebra", "kubernetes", "todo", "20194711", "dsc_0471");
 
   /** The arguments are a kind, a year, a number and a word. */
   private static final List<String> RULE_FORMATS =
@@ -134,20 +138,23 @@ public final class ColdStartBenchmark {
     for (int count = 0; count < FOLDER_COUNT; count++) {
       browseFolder("idle");
     }
-    for (int count = 0; count < 8 * WORDS.size(); count++) {
-      long start = System.nanoTime();
-      // The extra term makes each rule new to the cache.
-      tree.getView()
-          .search(WORDS.get(count % WORDS.size()) + " -tag:unused" + count, createRequest(0));
-      latencies.recordSince("search " + WORDS.get(count % WORDS.size()), start);
+    measureSearches(WORDS, "search ");
+    measureSearches(RARE_WORDS, "rare search ");
+    for (int count = 0; count < 8; count++) {
+      measureUsage(count == 0 ? "first du" : "du");
     }
-    CompletableFuture<Void> backlog =
+CompletableFuture<Void> backlog =
         CompletableFuture.runAsync(
             () -> writeBacklog(populator), task -> Thread.ofPlatform().start(task));
     while (!backlog.isDone()) {
       browseFolder("backlog");
     }
     backlog.join();
+    measureUsage("du after the backlog");
+    for (int count = 0; count < 8; count++) {
+      populator.changeFiles(8);
+      measureUsage("du after 8 changes");
+    }
     System.gc();
     System.out.println(
         "heap MiB: " + (ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20));
@@ -155,6 +162,22 @@ public final class ColdStartBenchmark {
         .summarizeLatencies()
         .properties()
         .forEach(entry -> System.out.printf("%s %s%n", entry.getKey(), entry.getValue()));
+  }
+
+  private void measureSearches(List<String> words, String label) {
+    for (int count = 0; count < 16 * words.size(); count++) {
+      String word = words.get(count % words.size());
+      long start = System.nanoTime();
+      // The extra term makes each rule new to the cache.
+      tree.getView().search(word + " -tag:unused" + count, createRequest(0));
+      latencies.recordSince(label + word, start);
+    }
+  }
+
+  private void measureUsage(String label) {
+    long start = System.nanoTime();
+    DiskUsage.measurePath(tree.getView(), "/Devices", 50);
+    latencies.recordSince(label, start);
   }
 
   private void writeBacklog(ReplicaPopulator populator) {

@@ -52,10 +52,12 @@ final class ReplicaPopulator {
   }
 
   /** Writes one batch of changes to random files: half edits, then creations and deletions. */
-  void changeFiles() {
+  void changeFiles() { changeFiles(BATCH_SIZE); }
+
+ void changeFiles(int changeCount) {
     replica.write(transaction -> {
       ReplicaSnapshot snapshot = transaction.getSnapshot();
-      for (int count = 0; count < BATCH_SIZE; ) {
+      for (int count = 0; count < changeCount; ) {
         int row = random.nextInt(snapshot.getRowCount());
         if (snapshot.isLive(row) && snapshot.getTable().getType(row) == RecordType.FILE) {
           Revision old = snapshot.getTable().readWinner(row);
