@@ -51,9 +51,9 @@ Without birth times, an equal identity on another mount may be a coincidence, so
 Links that no commit saw together had no common group: 0.3.0 scanned them, or their volumes were attached at different times. After the first full scan of each start, `LinkGroupMerger` looks every baseline up, and reads the status only of files whose links differ in group.
 Giving each file the group of its first link was rejected, because three volumes can each choose another. Whole groups are merged into the least ID instead.
 
-**No fix can exist** for a link to a file that only another device has scanned, until that device has compared it. In one history `b` is a link of `a`; in the other it is a `cp -p` with a link in no volume.
+**No fix can exist** for a link to a file that only another device has scanned, while that device is off or cut off. Once both run, the comparison ends it. In one history `b` is a link of `a`; in the other it is a `cp -p` with a link in no volume.
 The scanner of `b` has no path to `a`, and reads the same status in both. The record of `a` was written while it had one name, and is equal too. Only the inode of every file, on every device, would tell them apart, and no record of 0.3.0 has it.
-`du` counts both and reports them as uncompared, as for any other shared storage.
+`du` counts both and reports them as uncompared, as for any other shared storage (`HardLinkUsageTest.linkToAFileOfAnotherDeviceIsUncomparedUntilBothHaveComparedIt`).
 
 ## Separate storage
 

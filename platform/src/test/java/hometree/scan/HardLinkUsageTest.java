@@ -13,6 +13,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.tree.Tree;
 import hometree.tree.report.DiskUsage;
 import hometree.tree.report.DiskUsage.Total;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +98,30 @@ class HardLinkUsageTest extends IdentityTestBase {
     laptop.start();
 
     assertUsageAfter("true", new Total(10, 2));
+  }
+
+  @Test
+  void linkToAFileOfAnotherDeviceIsUncomparedUntilBothHaveComparedIt() throws Exception {
+    runScript("mkdir a b; printf beach > a/photo");
+    addVolumes(laptop, "a");
+    laptop.volumes.rescanAll();
+    TestDevice nas = createSyncedDevice("nas");
+    runScript("ln a/photo b/link");
+    addVolumes(nas, "b");
+    nas.volumes.rescanAll();
+
+    try (Tree tree = new Tree(nas.replica)) {
+      DiskUsage usage = DiskUsage.measurePath(tree.getView(), "/Devices", 1);
+      assertThat(List.of(usage.total(), usage.uncompared())).containsOnly(new Total(10, 2));
+    }
+
+    for (int round = 0; round < 2; round++) {
+      laptop.syncWith(nas);
+      scanAndHash(laptop);
+      scanAndHash(nas);
+    }
+    laptop.syncWith(nas);
+    assertThat(measureUsage(nas)).isEqualTo(new Total(5, 1));
   }
 
   private void assertUsageAfter(String script, Total expected) throws Exception {

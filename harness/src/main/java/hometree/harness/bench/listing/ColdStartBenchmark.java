@@ -1,6 +1,5 @@
 package hometree.harness.bench.listing;
 
-import hometree.tree.report.DiskUsage;
 import hometree.harness.bench.load.LatencyRecorder;
 import hometree.index.FileImageStore;
 import hometree.index.OffHeapPageAllocator;
@@ -15,6 +14,7 @@ import hometree.runtime.Scheduler;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
 import hometree.tree.Tree;
+import hometree.tree.report.DiskUsage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -29,9 +29,9 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Times a new process on a stored household with 200 rule folders: their first and later pages,
- * unseen searches, disk usage, and pages during a backlog. The arguments are a state directory and a number of
- * files, of which a third are copies. If the directory is missing, the run only fills it. The
- * backlog changes it, so time a copy.
+ * unseen searches, disk usage, and pages during a backlog. The arguments are a state directory and
+ * a number of files, of which a third are copies. If the directory is missing, the run only fills
+ * it. The backlog changes it, so time a copy.
  */
 public final class ColdStartBenchmark {
   private static final int FOLDER_COUNT = 200;
@@ -42,7 +42,8 @@ public final class ColdStartBenchmark {
       List.of("4711", "report", "img", "invoice", "todo", "scan", "holiday");
 
   /** No name has the first ones, and a few have the others. */
-  private static final List<String> RARE_WORDS = List.of("zebra", "kubernetes", "todo", "20194711", "dsc_0471");
+  private static final List<String> RARE_WORDS =
+      List.of("zebra", "kubernetes", "todo", "20194711", "dsc_0471");
 
   /** The arguments are a kind, a year, a number and a word. */
   private static final List<String> RULE_FORMATS =
@@ -143,7 +144,7 @@ public final class ColdStartBenchmark {
     for (int count = 0; count < 8; count++) {
       measureUsage(count == 0 ? "first du" : "du");
     }
-CompletableFuture<Void> backlog =
+    CompletableFuture<Void> backlog =
         CompletableFuture.runAsync(
             () -> writeBacklog(populator), task -> Thread.ofPlatform().start(task));
     while (!backlog.isDone()) {

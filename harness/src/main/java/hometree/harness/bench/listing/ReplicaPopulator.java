@@ -52,9 +52,11 @@ final class ReplicaPopulator {
   }
 
   /** Writes one batch of changes to random files: half edits, then creations and deletions. */
-  void changeFiles() { changeFiles(BATCH_SIZE); }
+  void changeFiles() {
+    changeFiles(BATCH_SIZE);
+  }
 
- void changeFiles(int changeCount) {
+  void changeFiles(int changeCount) {
     replica.write(transaction -> {
       ReplicaSnapshot snapshot = transaction.getSnapshot();
       for (int count = 0; count < changeCount; ) {
