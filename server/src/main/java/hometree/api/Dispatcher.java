@@ -44,7 +44,7 @@ final class Dispatcher extends Handler.Abstract {
 
   /** They read the tree like a GET, and have a body only because their arguments are large. */
   private static final Set<String> QUERY_PATHS =
-      Set.of("/v1/offline/delta", "/v1/offline/excluded");
+      Set.of("/v1/offline/delta", "/v1/offline/excluded", "/v1/offline/receipts");
 
   /** They work while a restored device withholds its tree, to repair it or to read its disks. */
   private static final List<String> TREELESS_PATHS =
