@@ -80,6 +80,7 @@ interface Responses {
   remote: PortMapping;
   "sync/metered": MeteredSetting;
   search: EntryPage;
+  setup: { name: string; has_service: boolean };
   stat: Details;
   status: Status;
   volumes: { volumes: Volume[]; removed_volumes: Pick<Volume, "id" | "name" | "device">[] };
@@ -364,7 +365,7 @@ interface Volume {
   include_clutter?: boolean;
   include_credentials?: boolean;
   readable_by?: string[];
-  ignored?: { description: string; count: number; paths: string[] }[];
+  ignored?: { reason: string; description: string; count: number; paths: string[] }[];
 }
 
 interface Lan {

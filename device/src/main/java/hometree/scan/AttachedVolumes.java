@@ -20,6 +20,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.ExcludedDirectory;
 import hometree.scan.ignore.IgnoreFile;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.scan.read.VerifiedFiles;
@@ -101,13 +102,19 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   @Override
-  public VolumeStatus addVolume(Path path, String name, boolean portable, IgnoreOptions options) {
-    return attachVolume(path, name, portable, options, /* isManaged= */ false);
+  public VolumeStatus addVolume(
+      Path path,
+      String name,
+      boolean portable,
+      IgnoreOptions options,
+      List<VolumePath> excludedPaths) {
+    return attachVolume(path, name, portable, options, excludedPaths, /* isManaged= */ false);
   }
 
   @Override
   public VolumeStatus addManagedVolume(Path path, String name, boolean portable) {
-    return attachVolume(path, name, portable, IgnoreOptions.INCLUDE_ALL, /* isManaged= */ true);
+    return attachVolume(
+        path, name, portable, IgnoreOptions.INCLUDE_ALL, List.of(), /* isManaged= */ true);
   }
 
   @Override
@@ -119,7 +126,12 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   private VolumeStatus attachVolume(
-      Path path, String name, boolean portable, IgnoreOptions options, boolean isManaged) {
+      Path path,
+      String name,
+      boolean portable,
+      IgnoreOptions options,
+      List<VolumePath> excludedPaths,
+      boolean isManaged) {
     requireRecovered();
     Path root = disks.resolveLinks(path);
     requireSeparate(root);
@@ -134,6 +146,7 @@ final class AttachedVolumes implements VolumeManager {
       // Unlike the root's own status, this needs permission to enter the directory.
       fileSystem.readStatus(VolumePath.ROOT.resolve(IgnoreFile.NAME));
       requireUserFiles(root, fileSystem);
+      List<ExcludedDirectory> excluded = ExcludedDirectory.readAll(fileSystem, excludedPaths);
       // The volume's own record may be in one of its bundles.
       bundles.importBundles(root);
       // The import can take minutes, so only the registration excludes other commands.
@@ -145,14 +158,14 @@ final class AttachedVolumes implements VolumeManager {
         Attachment attachment;
         if (known == null) {
           Id replaced = AttachmentRecords.findOriginalVolume(fileSystem, status);
-          attachment = registrar.createVolume(root, options, this::isMounted);
+          attachment = registrar.createVolume(root, options, excluded, this::isMounted);
           // Another host may have removed the volume of this disk, under another path.
           if (replaced != null && listRestorableVolumes().containsKey(replaced)) {
             VolumeRetirement.recordReplacedMarker(replica, replaced);
           }
         } else {
           requireAbsentElsewhere(known, root);
-          attachment = registrar.adoptVolume(known, root, options);
+          attachment = registrar.adoptVolume(known, root, options, excluded);
         }
         forgetRemovedVolumes(root, fileSystem);
         stopScanner(attachment.volume());

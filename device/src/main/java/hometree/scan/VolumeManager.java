@@ -5,6 +5,7 @@ import hometree.model.Volume;
 import hometree.replica.Replica;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystemProvider;
+import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreOptions;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,8 +49,19 @@ public interface VolumeManager extends AutoCloseable {
   /**
    * Attaches the directory at {@code path} and starts scanning it in the background. A directory
    * that the household already knows as a volume is adopted, with its file IDs.
+   *
+   * @param excludedPaths directories below {@code path} that no scan will have shared
    */
-  VolumeStatus addVolume(Path path, String name, boolean portable, IgnoreOptions options);
+  VolumeStatus addVolume(
+      Path path,
+      String name,
+      boolean portable,
+      IgnoreOptions options,
+      List<VolumePath> excludedPaths);
+
+  default VolumeStatus addVolume(Path path, String name, boolean portable, IgnoreOptions options) {
+    return addVolume(path, name, portable, options, List.of());
+  }
 
   /** Adds a volume with all of the default ignore rules, or with none. */
   default VolumeStatus addVolume(Path path, String name, boolean portable, boolean defaultIgnores) {

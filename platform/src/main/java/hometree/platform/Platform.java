@@ -17,6 +17,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +102,22 @@ public interface Platform {
 
   /** Starts the user's browser on {@code url}, without waiting for it. */
   void openBrowser(String url) throws IOException;
+
+  /** Starts the program that the desktop associates with the regular {@code file}. */
+  default void openFile(Path file) throws IOException {
+    openBrowser(file.toAbsolutePath().toString());
+  }
+
+  /** Shows {@code path} in its parent directory in the file manager, and never opens it. */
+  void revealPath(Path path) throws IOException;
+
+  /**
+   * Starts the script {@code launcher} so that it outlives this process and its terminal.
+   *
+   * @return completes with the exit status of the launcher
+   */
+  CompletableFuture<Integer> startDetached(String launcher, List<String> arguments)
+      throws IOException;
 
   UserService getUserService(UserEnvironment environment);
 

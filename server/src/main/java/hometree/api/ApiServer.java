@@ -8,6 +8,7 @@ import hometree.api.access.LoginCodes;
 import hometree.api.access.LoginEndpoints;
 import hometree.api.access.RequestGuard;
 import hometree.api.archive.ArchiveEndpoints;
+import hometree.api.desktop.DesktopEndpoints;
 import hometree.api.endpoint.BackupEndpoints;
 import hometree.api.endpoint.BundleEndpoints;
 import hometree.api.endpoint.CacheEndpoints;
@@ -104,6 +105,7 @@ public final class ApiServer implements AutoCloseable {
                 new VolumeEndpoints(node),
                 new ExclusionEndpoints(node),
                 new LocalDirectoryEndpoints(),
+                new DesktopEndpoints(node),
                 new DeviceEndpoints(node),
                 new RouteEndpoints(node.getRouteSettings()),
                 new RemoteEndpoints(
@@ -113,14 +115,15 @@ public final class ApiServer implements AutoCloseable {
                 new StatusEndpoints(node),
                 new EventEndpoints(node, changes),
                 new MetricsEndpoints(node, metrics),
-                new LoginEndpoints(loginCodes, owner, url, new LocalAccounts(node.getStore())),
+                new LoginEndpoints(
+                    loginCodes, owner, url, new LocalAccounts(node.getStore())::admitAccount),
                 new LanEndpoints(node.getTree(), lan, loginCodes),
                 new DeltaEndpoints(node),
                 new DeliveryEndpoints(node),
                 new ReceiptEndpoints(node),
                 new ServiceWorkerEndpoints(),
                 new WebDavEndpoints(node),
-                new ResourceEndpoints())
+                new ResourceEndpoints("index.html"))
             .flatMap(endpoints -> endpoints.getRoutes().stream())
             .toList();
   }

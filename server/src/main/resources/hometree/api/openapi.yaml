@@ -132,6 +132,34 @@ paths:
       responses:
         "200": { description: The name, content: { application/json: { schema: { type: object, properties: { selection: { type: string } } } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/open:
+    post:
+      summary: Opens a file, named by exactly one of `path` and `id`, in its program on this computer
+      description: |
+        Only for the account that runs the device. A file of another device is first copied to a read-only file.
+        403 `forbidden` for a name or content that a desktop could run. A directory or link is only shown in the file manager.
+      x-owner-only: true
+      parameters:
+        - $ref: "#/components/parameters/path"
+        - $ref: "#/components/parameters/id"
+        - { name: reveal, in: query, description: Show the entry in the file manager instead. It must be on a disk of this device, schema: { type: boolean, default: false } }
+        - { name: dry_run, in: query, description: "Check the file and make any copy, but start no program", schema: { type: boolean, default: false } }
+      responses:
+        "200": { description: What the desktop was given, content: { application/json: { schema: { type: object, properties: { disk_path: { type: string }, is_copy: { type: boolean }, revealed: { type: boolean } } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/disk-paths:
+    get:
+      summary: As `/v1/search`, for each matching copy on this device's attached disks; each entry has its `disk_path`
+      x-owner-only: true
+      parameters:
+        - { name: rule, in: query, description: Required unless `cursor` is given, schema: { type: string } }
+        - $ref: "#/components/parameters/sort"
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200": { description: The page, content: { application/json: { schema: { $ref: "#/components/schemas/Page" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/directories:
     get:
       summary: Up to 1,000 subdirectories of a directory on this device, without those that start with a dot
@@ -727,6 +755,7 @@ paths:
                 managed: { type: boolean, default: false, description: "The directory is empty and takes uploads and backups. Such a volume includes every class of files" }
                 include_clutter: { type: boolean, default: false, description: "Index caches, trash, temporary files and snapshots" }
                 include_credentials: { type: boolean, default: false, description: Index credentials and application state }
+                exclude: { type: array, items: { type: string }, description: "Subdirectories, relative to `path`, that are excluded before the first scan, as by `/v1/volumes/exclude`" }
                 default_ignores: { type: boolean, default: true, description: False makes both include options default to true }
       responses:
         "200":

@@ -27,8 +27,9 @@ import picocli.CommandLine.ScopeType;
     versionProvider = CommandContext.VersionProvider.class,
     footer = {
       "",
+      "With a browser:  \"open\" sets this computer up and shows the web page.",
       "First device:    init, serve, volume add, invite.",
-      "Further devices: join, serve. Then \"open\" shows the web page.",
+      "Further devices: join, serve.",
       "In a checkout, \"./hometree demo\" starts a sample household and \"./hometree bench\" measures one.",
       "Exit status: 0 success, 1 failure, 2 usage error, 3 content unavailable."
     })

@@ -36,11 +36,15 @@ final class EntryPrinter {
     printEntries(page.path("entries"));
   }
 
-  /** Prints each entry under its {@code path} if it has one, and otherwise under its name. */
+  /**
+   * Prints each entry under the first that it has of {@code disk_path}, {@code path} and its name.
+   */
   void printEntries(Iterable<JsonNode> entries) {
     for (JsonNode entry : entries) {
       boolean directory = Entries.isDirectory(entry);
-      String label = entry.path("path").asText(Entries.getName(entry)) + (directory ? "/" : "");
+      String label =
+          entry.path("disk_path").asText(entry.path("path").asText(Entries.getName(entry)))
+              + (directory ? "/" : "");
       if (json) {
         terminal.printText((hasEntries ? "," : JSON_PREFIX) + Json.formatJson(entry));
       } else if (longFormat) {

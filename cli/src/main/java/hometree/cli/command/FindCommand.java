@@ -12,6 +12,7 @@ import picocli.CommandLine.IParameterConsumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
@@ -29,6 +30,11 @@ final class FindCommand implements Runnable {
       description = "The rule. Quote it if it has quotes, parentheses, *, < or >.")
   List<String> terms = new ArrayList<>();
 
+  @Option(
+      names = "--disk-paths",
+      description = "List only the matches on this computer, with their paths on its disks.")
+  boolean printsDiskPaths;
+
   @Mixin ListingOptions options = new ListingOptions();
 
   private final CommandContext context;
@@ -45,7 +51,8 @@ final class FindCommand implements Runnable {
         .getClient()
         .forEachPage(
             options.addSortParameters(
-                ApiRequest.get("/v1/search").withParameter("rule", String.join(" ", terms))),
+                ApiRequest.get(printsDiskPaths ? "/v1/disk-paths" : "/v1/search")
+                    .withParameter("rule", String.join(" ", terms))),
             options.getLimit(),
             page -> {
               totalCount.set(page.path("total_count").asLong());

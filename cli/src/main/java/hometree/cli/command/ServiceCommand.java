@@ -1,17 +1,12 @@
 package hometree.cli.command;
 
-import hometree.cli.client.ApiRequest;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Json;
 import hometree.node.StateDirectory;
 import hometree.platform.UserService;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,8 +14,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "service", description = "Start the device at login.")
 final class ServiceCommand {
-  private static final Duration START_POLL_INTERVAL = Duration.ofMillis(250);
-
   private final CommandContext context;
 
   ServiceCommand(CommandContext context) {
@@ -37,29 +30,18 @@ final class ServiceCommand {
               description = "Options for \"serve\", after \"--\".")
           @Nullable List<String> serveOptions)
       throws IOException, InterruptedException {
-    String launcher = context.getEnvironment().findVariable("HOMETREE_LAUNCHER");
-    if (launcher == null) {
-      throw new CommandException(
-          "HOMETREE_LAUNCHER is not set: run this command through the \"hometree\" script");
-    }
+    DeviceStarter starter =
+        new DeviceStarter(context, serveOptions == null ? List.of() : serveOptions);
+    var _ = starter.getLauncher();
     if (!StateDirectory.isInitialized(context.getHome())) {
       throw new CommandException(
           context.getHome() + " holds no device: run \"hometree init\" or \"hometree join\" first");
     }
-    List<String> arguments =
-        new ArrayList<>(List.of("serve", "--home", context.getHome().toString()));
-    arguments.addAll(serveOptions == null ? List.of() : serveOptions);
-    // A mistyped option is reported now, and not by a unit that fails at every login.
-    Main.createCommandLine(new CommandContext(context.getTerminal(), Map.of()))
-        .parseArgs(arguments.toArray(String[]::new));
-
-    UserService service = context.getPlatform().getUserService(context.getEnvironment());
-    service.writeDefinition(launcher, arguments, collectVariables());
+    starter.writeServiceDefinition();
     if (!startDisabled) {
-      service.startService();
-      waitUntilServing(service);
+      starter.startService();
     }
-    printResult(startDisabled ? "Wrote " : "Installed and started ", service);
+    printResult(startDisabled ? "Wrote " : "Installed and started ", starter.getService());
   }
 
   @Command(
@@ -73,29 +55,6 @@ final class ServiceCommand {
     }
     service.removeService();
     printResult("Removed ", service);
-  }
-
-  private Map<String, String> collectVariables() {
-    Map<String, String> variables = new LinkedHashMap<>();
-    for (String name : List.of("JAVA_HOME", "HOMETREE_JAVA_OPTS")) {
-      String value = context.getEnvironment().findVariable(name);
-      if (value != null) {
-        variables.put(name, value);
-      }
-    }
-    return variables;
-  }
-
-  private void waitUntilServing(UserService service) throws InterruptedException {
-    while (true) {
-      try {
-        context.getClient().sendRequest(ApiRequest.get("/v1/status"));
-        return;
-      } catch (CommandException notServing) {
-        Thread.sleep(START_POLL_INTERVAL);
-      }
-      service.requireRunning();
-    }
   }
 
   private void printResult(String summaryPrefix, UserService service) {

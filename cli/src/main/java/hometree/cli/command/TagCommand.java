@@ -8,6 +8,7 @@ import hometree.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "tag", description = "Add and remove tags.")
@@ -23,6 +24,8 @@ final class TagCommand {
 
   @Command(name = "add", description = "Add tags to entries.")
   void addTags(
+      @Option(names = "--exact", description = "Keep commas and a leading # as part of a tag.")
+          boolean isExact,
       @Parameters(index = "0", paramLabel = "PATH", description = "A path in the tree.")
           String path,
       @Parameters(
@@ -31,7 +34,7 @@ final class TagCommand {
               paramLabel = "TAG",
               description = ARGUMENTS_DESCRIPTION)
           List<String> arguments) {
-    editTags(/* isRemoval= */ false, path, arguments);
+    editTags(/* isRemoval= */ false, isExact, path, arguments);
   }
 
   @Command(name = "remove", description = "Remove tags from entries.")
@@ -44,16 +47,25 @@ final class TagCommand {
               paramLabel = "TAG",
               description = ARGUMENTS_DESCRIPTION)
           List<String> arguments) {
-    editTags(/* isRemoval= */ true, path, arguments);
+    editTags(/* isRemoval= */ true, /* isExact= */ false, path, arguments);
   }
 
-  private void editTags(boolean isRemoval, String firstPath, List<String> arguments) {
+  private void editTags(
+      boolean isRemoval, boolean isExact, String firstPath, List<String> arguments) {
     List<String> paths = new ArrayList<>(List.of(firstPath));
     ObjectNode edit = Json.createObject();
     ArrayNode tags = edit.putArray(isRemoval ? "remove_tags" : "add_tags");
     for (String argument : arguments) {
       if (!isPath(argument) || (isRemoval && hasTag(firstPath, argument))) {
-        tags.add(argument);
+        List<String> parsedTags = TagText.parseTags(argument);
+        boolean isOneTag = isExact || parsedTags.isEmpty() || parsedTags.equals(List.of(argument));
+        // Any of the entries may have a tag that is spelled exactly so.
+        if (isOneTag || isRemoval) {
+          tags.add(argument);
+        }
+        if (!isOneTag && !(isRemoval && hasTag(firstPath, argument))) {
+          parsedTags.forEach(tags::add);
+        }
       } else {
         paths.add(argument);
       }

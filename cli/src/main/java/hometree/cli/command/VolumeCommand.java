@@ -12,6 +12,8 @@ import hometree.cli.output.ProgressBar;
 import hometree.cli.output.Table;
 import hometree.cli.output.Terminal;
 import hometree.replica.Futures;
+import java.io.File;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +85,12 @@ final class VolumeCommand {
               description = "Both --include-clutter and --include-credentials.")
           boolean defaultIgnoresDisabled,
       @Mixin InclusionOptions inclusions,
+      @Option(
+              names = "--exclude",
+              paramLabel = "DIRECTORY",
+              description =
+                  "A subdirectory of PATH, relative to it, that is never shared. Repeatable.")
+          @Nullable List<String> excludedPaths,
       @Option(names = "--no-wait", description = "Return while the first scan is still running.")
           boolean waitDisabled) {
     ObjectNode body =
@@ -92,6 +100,12 @@ final class VolumeCommand {
             .put("portable", portable)
             .put("managed", managed)
             .put("default_ignores", !defaultIgnoresDisabled);
+    Path root = context.parseLocalPath(path).normalize();
+    for (String excludedPath : excludedPaths == null ? List.<String>of() : excludedPaths) {
+      Path directory = root.resolve(context.getEnvironment().expandTilde(excludedPath)).normalize();
+      body.withArrayProperty("exclude")
+          .add(root.relativize(directory).toString().replace(File.separatorChar, '/'));
+    }
     JsonNode created =
         context
             .getClient()

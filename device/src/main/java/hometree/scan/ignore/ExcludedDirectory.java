@@ -14,7 +14,9 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +33,34 @@ import org.jspecify.annotations.Nullable;
 public record ExcludedDirectory(VolumePath path, long identity) {
   public static ExcludedDirectory of(VolumePath path, FileStatus status) {
     return new ExcludedDirectory(path, status.identity());
+  }
+
+  /**
+   * Identifies the subdirectories at {@code paths}. A mistyped one must not stay shared, so it
+   * throws.
+   */
+  public static List<ExcludedDirectory> readAll(
+      VolumeFileSystem fileSystem, List<VolumePath> paths) {
+    List<ExcludedDirectory> directories = new ArrayList<>();
+    for (VolumePath path : paths) {
+      FileStatus status = path.isRoot() ? null : fileSystem.tryReadStatus(path);
+      if (status == null || !status.isDirectory()) {
+        throw new HometreeException(
+            ErrorCode.INVALID_PATH,
+            "cannot exclude \"%s\": expected the relative path of a directory in the volume"
+                .formatted(path));
+      }
+      directories.add(of(path, status));
+    }
+    return directories;
+  }
+
+  /** Adds {@code directories}, if there are any, to those of {@code volume}. */
+  public static void addAll(
+      Transaction transaction, Id volume, List<ExcludedDirectory> directories) {
+    if (!directories.isEmpty()) {
+      updateAll(transaction, volume, current -> current.addAll(directories));
+    }
   }
 
   /** Returns the excluded directories of {@code volume}. Concurrent lists are united. */

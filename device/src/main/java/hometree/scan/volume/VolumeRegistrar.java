@@ -22,12 +22,14 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.ExcludedDirectory;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.tree.column.Names;
 import hometree.tree.copies.InodeEvidence;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -114,7 +116,9 @@ public final class VolumeRegistrar {
   }
 
   /** Attaches {@code volume}. Its scanner becomes the host once it has checked the marker. */
-  public Attachment adoptVolume(Id volume, Path path, IgnoreOptions options) throws IOException {
+  public Attachment adoptVolume(
+      Id volume, Path path, IgnoreOptions options, List<ExcludedDirectory> excluded)
+      throws IOException {
     Volume known = requireNonNull(household.volumes().get(volume));
     boolean wasManaged = ManagedFlag.isManaged(snapshot, volume);
     if (isManaged && !wasManaged) {
@@ -138,12 +142,14 @@ public final class VolumeRegistrar {
       if (!renamed.equals(known)) {
         transaction.put(RecordKey.ofEntity(volume), BodyCodec.encodeVolume(renamed));
       }
+      ExcludedDirectory.addAll(transaction, volume, excluded);
       return new AttachmentRecords(replica).writeAttachment(transaction, attachment);
     });
   }
 
   /** {@code isMounted} tests whether a volume's root on this device has its marker now. */
-  public Attachment createVolume(Path path, IgnoreOptions options, Predicate<Id> isMounted)
+  public Attachment createVolume(
+      Path path, IgnoreOptions options, List<ExcludedDirectory> excluded, Predicate<Id> isMounted)
       throws IOException {
     requireFreeName(Id.NONE);
     if (household.volumes().size() >= MAX_VOLUMES) {
@@ -172,6 +178,7 @@ public final class VolumeRegistrar {
           if (isManaged) {
             transaction.put(new RecordKey(volume, Fields.MANAGED), Body.ofText(""));
           }
+          ExcludedDirectory.addAll(transaction, volume, excluded);
           if (origin != null) {
             transaction.put(new RecordKey(volume, Fields.ORIGIN), origin);
           }

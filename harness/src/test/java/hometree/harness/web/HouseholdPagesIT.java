@@ -164,7 +164,7 @@ class HouseholdPagesIT extends WebPageFixture {
     browser.openPage("devices");
     browser.clickElement("button", "Invite a device");
     browser.waitForText(".copyable", "hometree join");
-    String code = browser.getTexts(".copyable code").getFirst().split(" ", -1)[2];
+    String code = browser.getTexts(".copyable code").getFirst();
     browser.clickElement("dialog button", "Done");
     DeviceProcess tablet = household.registerDevice(DeviceSpec.ofName("tablet"));
     try {

@@ -15,7 +15,10 @@ import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Linux. On other Unix systems, the features that they share with it work. */
@@ -75,7 +78,52 @@ public final class LinuxPlatform implements Platform {
 
   @Override
   public void openBrowser(String url) throws IOException {
-    Programs.startInBackground("xdg-open", url);
+    runXdgOpen(url);
+  }
+
+  @Override
+  public void revealPath(Path path) throws IOException {
+    try {
+      Programs.runOpener(
+          "dbus-send",
+          "--session",
+          "--print-reply",
+          "--dest=org.freedesktop.FileManager1",
+          "/org/freedesktop/FileManager1",
+          "org.freedesktop.FileManager1.ShowItems",
+          "array:string:" + path.toUri().toString().replace(",", "%2C").replaceFirst("/$", ""),
+          "string:");
+    } catch (IOException _) {
+      // Not every file manager can select an entry.
+      runXdgOpen(Objects.requireNonNullElse(path.getParent(), path).toString());
+    }
+  }
+
+  /**
+   * A service starts before the desktop, so it has no display, and its stop would kill the program.
+   * A unit of its own gets the session's current environment.
+   */
+  private static void runXdgOpen(String target) throws IOException {
+    if (!String.valueOf(ProcessHandle.current().pid()).equals(System.getenv("SYSTEMD_EXEC_PID"))) {
+      Programs.runOpener("xdg-open", target);
+      return;
+    }
+    // systemd expands variables in arguments.
+    Programs.runOpener(
+        "systemd-run",
+        "--user",
+        "--collect",
+        "--wait",
+        "--property=KillMode=process",
+        "--",
+        "xdg-open",
+        target.replace("$", "$$"));
+  }
+
+  @Override
+  public CompletableFuture<Integer> startDetached(String launcher, List<String> arguments)
+      throws IOException {
+    return Programs.startWrapped("setsid", launcher, arguments);
   }
 
   @Override

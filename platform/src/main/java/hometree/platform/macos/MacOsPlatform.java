@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.lang.foreign.Linker;
 import java.lang.foreign.SymbolLookup;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** macOS, which has no mount. */
 public final class MacOsPlatform implements Platform {
@@ -46,7 +48,18 @@ public final class MacOsPlatform implements Platform {
 
   @Override
   public void openBrowser(String url) throws IOException {
-    Programs.startInBackground("open", url);
+    Programs.runOpener("open", url);
+  }
+
+  @Override
+  public void revealPath(Path path) throws IOException {
+    Programs.runOpener("open", "-R", path.toString());
+  }
+
+  @Override
+  public CompletableFuture<Integer> startDetached(String launcher, List<String> arguments)
+      throws IOException {
+    return Programs.startWrapped("nohup", launcher, arguments);
   }
 
   @Override

@@ -2,15 +2,16 @@ package hometree.platform.windows;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.platform.Programs;
 import hometree.platform.UserService;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,6 +30,19 @@ public final class StartupService implements UserService {
   public StartupService(Path startupDirectory, String userProfile) {
     this.userProfile = userProfile;
     this.startupDirectory = startupDirectory;
+  }
+
+  /**
+   * Starts {@code program} as the service would, without a console, from a temporary definition.
+   */
+  static CompletableFuture<Integer> startOnce(String program, List<String> arguments)
+      throws IOException {
+    Path directory = Files.createTempDirectory("hometree");
+    StartupService service = new StartupService(directory, System.getProperty("user.home"));
+    service.writeDefinition(program, arguments, Map.of());
+    directory.toFile().deleteOnExit();
+    service.getDefinitionFile().toFile().deleteOnExit();
+    return service.runDefinition();
   }
 
   @Override
@@ -57,12 +71,7 @@ public final class StartupService implements UserService {
   @Override
   public void startService() throws IOException, InterruptedException {
     stopService();
-    // A relative name keeps the user's directories off the command line that cmd.exe parses.
-    new ProcessBuilder(System.getenv("ComSpec"), "/d", "/c", ".\\" + FILE_NAME)
-        .directory(startupDirectory.toFile())
-        .redirectOutput(Redirect.DISCARD)
-        .redirectError(Redirect.DISCARD)
-        .start();
+    var _ = runDefinition();
     waitForState(true, "did not start: run " + getDefinitionFile() + " in a terminal to see why");
   }
 
@@ -77,6 +86,13 @@ public final class StartupService implements UserService {
   public void removeService() throws IOException, InterruptedException {
     stopService();
     Files.delete(getDefinitionFile());
+  }
+
+  private CompletableFuture<Integer> runDefinition() throws IOException {
+    // A relative name keeps the user's directories off the command line that cmd.exe parses.
+    return Programs.startInBackground(
+        new ProcessBuilder(System.getenv("ComSpec"), "/d", "/c", ".\\" + FILE_NAME)
+            .directory(startupDirectory.toFile()));
   }
 
   private static void stopService() throws InterruptedException {

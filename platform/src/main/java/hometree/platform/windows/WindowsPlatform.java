@@ -12,6 +12,8 @@ import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** 64-bit Windows, which has no mount. */
 public final class WindowsPlatform implements Platform {
@@ -57,9 +59,30 @@ public final class WindowsPlatform implements Platform {
 
   @Override
   public void openBrowser(String url) throws IOException {
+    executeInShell(url, "");
+  }
+
+  @Override
+  public void revealPath(Path path) throws IOException {
+    executeInShell(System.getenv("SystemRoot") + "\\explorer.exe", "/select,\"" + path + "\"");
+  }
+
+  @Override
+  public CompletableFuture<Integer> startDetached(String launcher, List<String> arguments)
+      throws IOException {
+    return StartupService.startOnce(launcher, arguments);
+  }
+
+  private static void executeInShell(String target, String parameters) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long code =
-          Win32.ShellExecuteW.invoke(0, 0, Win32.allocateString(arena, url), 0, 0, SHOW_NORMAL)
+          Win32.ShellExecuteW.invoke(
+                  0,
+                  0,
+                  Win32.allocateString(arena, target),
+                  parameters.isEmpty() ? 0 : Win32.allocateString(arena, parameters),
+                  0,
+                  SHOW_NORMAL)
               .value();
       if (code <= MAX_SHELL_ERROR_CODE) {
         throw new IOException("ShellExecuteW failed with code " + code);

@@ -27,7 +27,7 @@ public final class LocalAccounts {
   }
 
   /** Admits the account of {@code connection}, if that arrived on the loopback listener. */
-  void admitAccount(ConnectionMetaData connection) {
+  public void admitAccount(ConnectionMetaData connection) {
     LocalAccount account = findAccount(connection);
     if (account != null
         && account.kind() != LocalAccount.Kind.OWN
@@ -47,6 +47,18 @@ public final class LocalAccounts {
           ErrorCode.FORBIDDEN,
           "the connection belongs to another account of this computer (user ID %d): open a link from \"hometree open --no-browser\" there once, or use \"hometree lan pair\""
               .formatted(account.id()));
+    }
+  }
+
+  /**
+   * Throws {@code forbidden} unless {@code connection} is of this process's account, as far as is
+   * known.
+   */
+  public static void requireOwnAccount(ConnectionMetaData connection) {
+    LocalAccount account = findAccount(connection);
+    if (connection.isSecure() || (account != null && account.kind() != LocalAccount.Kind.OWN)) {
+      throw new HometreeException(
+          ErrorCode.FORBIDDEN, "only the account that runs hometree on this computer can do this");
     }
   }
 

@@ -7,6 +7,8 @@ import hometree.http.Route;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import org.eclipse.jetty.server.ConnectionMetaData;
 
 /** Signs a browser in by exchanging a one-time code for a cookie. */
 public final class LoginEndpoints implements Endpoints {
@@ -18,11 +20,15 @@ public final class LoginEndpoints implements Endpoints {
   private final LoginCodes codes;
   private final Credential owner;
   private final String baseUrl;
-  private final LocalAccounts accounts;
+  private final Consumer<ConnectionMetaData> admitAccount;
 
+  /** {@code admitAccount} gets the connection of each browser that presents a valid code. */
   public LoginEndpoints(
-      LoginCodes codes, Credential owner, String baseUrl, LocalAccounts accounts) {
-    this.accounts = accounts;
+      LoginCodes codes,
+      Credential owner,
+      String baseUrl,
+      Consumer<ConnectionMetaData> admitAccount) {
+    this.admitAccount = admitAccount;
     this.codes = codes;
     this.owner = owner;
     this.baseUrl = baseUrl;
@@ -54,7 +60,7 @@ public final class LoginEndpoints implements Endpoints {
             .restrictTo("code")
             .requireString("code");
     Credential credential = codes.redeemCode(code);
-    accounts.admitAccount(exchange.getConnection());
+    admitAccount.accept(exchange.getConnection());
     exchange
         .getResponseHeaders()
         .put(

@@ -34,6 +34,12 @@ public final class ResourceEndpoints implements Endpoints {
   private static final String PAGE_DIRECTORY = "/hometree/web";
 
   private final Map<String, byte[]> bundlesByPath = new ConcurrentHashMap<>();
+  private final String startPage;
+
+  /** {@code startPage} is the file of the web page that "/" serves. */
+  public ResourceEndpoints(String startPage) {
+    this.startPage = startPage;
+  }
 
   @Override
   public List<Route> getRoutes() {
@@ -52,7 +58,10 @@ public final class ResourceEndpoints implements Endpoints {
   }
 
   private void sendPageFile(Exchange exchange, String directory) throws IOException {
-    String path = exchange.getPath() + (exchange.getPath().endsWith("/") ? "index.html" : "");
+    String path =
+        exchange.getPath().equals("/")
+            ? "/" + startPage
+            : exchange.getPath() + (exchange.getPath().endsWith("/") ? "index.html" : "");
     if (!FILE_PATH.matcher(path).matches()) {
       throw RouteTable.createNotFound(exchange.getPath());
     }

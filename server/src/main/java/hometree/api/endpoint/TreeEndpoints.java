@@ -205,7 +205,7 @@ public final class TreeEndpoints implements Endpoints {
             query.getBoolean("download"));
   }
 
-  private static PageRequest parsePageRequest(Query query) {
+  public static PageRequest parsePageRequest(Query query) {
     return new PageRequest(
         SortKey.parse(query.getString("sort", "name")),
         query.getChoice("order", "asc", "desc").equals("desc"),

@@ -20,6 +20,7 @@ import hometree.scan.RescanInterval;
 import hometree.scan.ScanProgress;
 import hometree.scan.VolumeManager;
 import hometree.scan.VolumeStatus;
+import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.scan.volume.ManagedFlag;
 import java.io.IOException;
@@ -33,6 +34,8 @@ import java.util.stream.Stream;
 
 /** Adds, lists, rescans and removes volumes. */
 public final class VolumeEndpoints implements Endpoints {
+  private static final int MAX_EXCLUDED_PATHS = 10_000;
+
   private final Node node;
   private final VolumeManager volumes;
 
@@ -131,6 +134,7 @@ public final class VolumeEndpoints implements Endpoints {
             "name",
             "portable",
             "managed",
+            "exclude",
             "default_ignores",
             "include_clutter",
             "include_credentials");
@@ -143,6 +147,7 @@ public final class VolumeEndpoints implements Endpoints {
             exchange.getQuery().getBoolean(Query.ALLOW_STALE));
     String name = body.requireString("name");
     boolean portable = body.getBoolean("portable", false);
+    List<VolumePath> excludedPaths = parseExcludedPaths(body);
     VolumeStatus volume =
         body.getBoolean("managed", false)
             ? volumes.addManagedVolume(path, name, portable)
@@ -150,8 +155,26 @@ public final class VolumeEndpoints implements Endpoints {
                 path,
                 name,
                 portable,
-                readOptions(body, new IgnoreOptions(includesAll, includesAll)));
+                readOptions(body, new IgnoreOptions(includesAll, includesAll)),
+                excludedPaths);
     exchange.sendJson(json -> writeDetails(json, volume));
+  }
+
+  private static List<VolumePath> parseExcludedPaths(JsonObject body) {
+    List<String> paths =
+        body.hasMember("exclude") ? body.requireStrings("exclude", MAX_EXCLUDED_PATHS) : List.of();
+    if (!paths.isEmpty() && body.getBoolean("managed", false)) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST, "a managed volume starts empty, so \"exclude\" must be empty");
+    }
+    try {
+      return paths.stream().map(VolumePath::parse).toList();
+    } catch (IllegalArgumentException e) {
+      throw new HometreeException(
+          ErrorCode.INVALID_PATH,
+          "\"exclude\" is %s: expected relative paths without \".\" and \"..\"".formatted(paths),
+          e);
+    }
   }
 
   private void updateSettings(Exchange exchange) throws IOException {

@@ -1,6 +1,7 @@
 // Exchanges the one-time code in the URL's fragment for a cookie, then opens the web page.
 async function signIn() {
-  const code = location.hash.slice(1);
+  // The name of a view may follow the code.
+  const [code, view] = location.hash.slice(1).split("/");
   for (const section of document.querySelectorAll("section")) section.hidden = true;
   history.replaceState(null, "", location.pathname);
   try {
@@ -13,7 +14,7 @@ async function signIn() {
     flushCookieStore();
     if (location.protocol === "https:") storePairingPath(result.path);
     if (location.protocol === "http:" || (await installPage(result.path))) {
-      location.replace(result.path);
+      location.replace(view ? `${result.path}#/${view}` : result.path);
       return;
     }
     document.getElementById("message").textContent = "This phone is paired.";

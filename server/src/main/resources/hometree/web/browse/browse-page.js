@@ -1,7 +1,6 @@
 // Connects the listing of a folder or search with its toolbar, details panel and preview.
-import { isPhotoOrVideo } from "../core/file-types.js";
 import { subscribe } from "../core/live.js";
-import { DEVICES_PATH, getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js";
+import { getBaseName, getLocation, getParentPath, joinPath } from "../core/paths.js";
 import {
   buildPathLink,
   getListedPath,
@@ -10,6 +9,7 @@ import {
   replaceListedPath,
   setOverlay,
 } from "../core/router.js";
+import { interpretSearch } from "../core/search-words.js";
 import { createDetailsPanel } from "../details/details-panel.js";
 import { openPreview } from "../preview/preview-dialog.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
@@ -24,6 +24,9 @@ import { createListingNotes } from "./listing-notes.js";
 import { createSelectionBar } from "./selection-bar.js";
 import { createToolbar } from "./toolbar.js";
 import {
+  TIMELINE_SETTINGS,
+  prefersGrid,
+  prefersTimeline,
   readViewPosition,
   readViewSettings,
   writeViewPosition,
@@ -61,7 +64,7 @@ export function createBrowsePage(signal) {
     { class: "listing" },
     toolbar,
     notes.element,
-    createBox("listing-body", list.element, message),
+    createBox("listing-body", list.element, list.scrubber.element, message),
     selectionBar,
   );
   /** `shown` stays on screen until `requested` has its first response. */
@@ -78,7 +81,8 @@ export function createBrowsePage(signal) {
     requested?.lifetime.abort();
     const lifetime = new AbortController();
     const settings = readViewSettings(source);
-    const query = { ...source, sort: settings.sort, order: settings.order };
+    const target = source.rule ? { rule: interpretSearch(source.rule).rule } : source;
+    const query = { ...target, sort: settings.sort, order: settings.order };
     const window = new EntryWindow(query, position.anchors, lifetime.signal, () =>
       showResponse(listing),
     );
@@ -104,7 +108,11 @@ export function createBrowsePage(signal) {
 
   /** @param {Listing} listing */
   function showResponse(listing) {
-    const { source, window } = listing;
+    const { source, window, initialPosition } = listing;
+    if (initialPosition && prefersTimeline(source, window.entries)) {
+      writeViewSettings(source, TIMELINE_SETTINGS);
+      return loadListing(source, initialPosition);
+    }
     if (listing !== shown) list.setListing(window, listing.selection);
     shown = listing;
     listingElement.ariaBusy = null;
@@ -154,7 +162,7 @@ export function createBrowsePage(signal) {
       preview ??= openPreview({
         moveSelection: (step) => {
           const distance = selection.isFocusUnlisted ? Math.min(step, 0) : step;
-          selection.selectIndex(list.revealIndex(selection.focusedIndex + distance));
+          selection.moveFocus(list.revealIndex(selection.focusedIndex + distance));
         },
         openDetails: () => {
           selection.selectFocusedEntry();
@@ -173,14 +181,12 @@ export function createBrowsePage(signal) {
    * @param {Listing} listing
    */
   function previewSuccessor({ selection, window }) {
-    const getLocation = (/** @type {Entry} */ entry) =>
-      entry.path ?? `${entry.device}/${entry.name}`;
     const index = window.entries.findIndex(
       (entry) =>
         previewedEntry &&
         (entry.id === previewedEntry.id || getLocation(entry) === getLocation(previewedEntry)),
     );
-    if (index >= 0) selection.selectIndex(window.offset + index);
+    if (index >= 0) selection.moveFocus(window.offset + index);
     else preview?.showUnlisted(selection.focusedIndex, window.totalCount);
   }
 
@@ -241,7 +247,8 @@ export function createBrowsePage(signal) {
   });
   list.element.addEventListener("keydown", (event) => {
     const path = shown?.source.path;
-    if (event.key === "Backspace" && path) location.assign(buildPathLink(getParentPath(path)));
+    if (event.key === "Backspace" && path && !shown?.selection.isMultiple)
+      location.assign(buildPathLink(getParentPath(path)));
   });
   subscribe("change", () => requested?.window.reload(), signal);
   // A phone may discard a hidden tab without a `pagehide` event.
@@ -265,17 +272,4 @@ function openDetails() {
 function getCellOptions({ source, settings, prefersGrid }) {
   const isGrid = settings.view ? settings.view === "grid" : prefersGrid === true;
   return { isGrid, showsTaken: settings.sort === "taken", parentPath: source.path };
-}
-
-/**
- * Folders of pictures, and virtual folders of folders such as the root, open as a grid. Searches do
- * not, or the view would flip while typing.
- * @param {Source} source
- * @param {Entry[]} entries
- */
-function prefersGrid({ path }, entries) {
-  if (path === undefined) return false;
-  const hasOnlyFolders = entries.every((entry) => entry.type === "directory");
-  const pictureCount = entries.filter(isPhotoOrVideo).length;
-  return (hasOnlyFolders && !isWithin(path, DEVICES_PATH)) || pictureCount * 2 > entries.length;
 }

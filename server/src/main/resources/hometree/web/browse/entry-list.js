@@ -1,9 +1,13 @@
 /** @import { EntrySelection } from "./entry-selection.js" */
 /** @import { EntryWindow } from "./entry-window.js" */
 /** @import { CellOptions } from "./entry-cell.js" */
+import { formatCount } from "../core/format.js";
+import { formatPeriod } from "../core/search-words.js";
 import { createElement } from "../ui/dom.js";
 import { prefetchThumbnails } from "../ui/thumbnails.js";
+import { createDateScrubber } from "./date-scrubber.js";
 import { createEntryContent } from "./entry-cell.js";
+import { GridLayout } from "./grid-layout.js";
 import { VirtualScroller } from "./virtual-scroller.js";
 
 const ROW_HEIGHT = 52;
@@ -18,6 +22,7 @@ const TILE_CAPTION_HEIGHT = 34;
 export class EntryList {
   scroller = new VirtualScroller(() => this.renderCells());
   element = this.scroller.element;
+  scrubber = createDateScrubber(this.scroller);
   selection = /** @type {EntrySelection | null} */ (null);
   window = /** @type {EntryWindow | null} */ (null);
   #options = /** @type {CellOptions} */ ({ isGrid: false, showsTaken: false });
@@ -28,6 +33,8 @@ export class EntryList {
    * @type {Map<string, CellContent>}
    */
   #contents = new Map();
+  /** @type {Map<string, HTMLElement>} by month and count */
+  #headings = new Map();
   #pivotIndex = 0;
 
   constructor() {
@@ -38,7 +45,7 @@ export class EntryList {
       ariaLabel: "Files",
       ariaMultiSelectable: "true",
     });
-    new ResizeObserver(() => this.#updateLayout()).observe(this.element);
+    new ResizeObserver(() => this.#handleResize()).observe(this.element);
   }
 
   /**
@@ -109,6 +116,8 @@ export class EntryList {
       const entry = window.getEntry(index);
       this.#renderCell(index, entry && this.#updateContent(entry, oldContents.get(entry.id)));
     }
+    this.#renderHeadings();
+    this.scrubber.renderThumb();
     this.element.classList.toggle("multiple", selection.isMultiple);
     if (this.#cells.has(selection.focusedIndex))
       this.element.setAttribute("aria-activedescendant", `entry-${selection.focusedIndex}`);
@@ -136,14 +145,42 @@ export class EntryList {
     return isAtTop ? -1 : this.#pivotIndex;
   }
 
+  /** The selection bar must not hide the entry whose selection has made it appear. */
+  #handleResize() {
+    const focusedIndex = this.selection?.focusedIndex ?? -1;
+    const wasVisible = this.scroller.isVisible(focusedIndex);
+    this.#updateLayout();
+    if (wasVisible && !this.scroller.isVisible(focusedIndex))
+      this.scroller.revealIndex(focusedIndex);
+  }
+
   #updateLayout(move = { from: this.#pivotIndex, to: this.#pivotIndex }) {
-    const width = this.scroller.content.clientWidth;
     const { isGrid } = this.#options;
+    const months = (isGrid && this.window?.summary.months) || [];
+    this.element.classList.toggle("timeline", months.length > 1);
+    const width = this.scroller.content.clientWidth;
     const columnCount = isGrid ? Math.max(MIN_COLUMN_COUNT, Math.floor(width / MIN_TILE_WIDTH)) : 1;
     const tileHeight = Math.round((width / columnCount) * TILE_ASPECT_RATIO) + TILE_CAPTION_HEIGHT;
     const cellCount = this.window?.totalCount ?? 0;
-    this.scroller.setLayout(cellCount, columnCount, isGrid ? tileHeight : ROW_HEIGHT, move);
+    const rowHeight = isGrid ? tileHeight : ROW_HEIGHT;
+    this.scroller.setLayout(new GridLayout(cellCount, columnCount, rowHeight, months), move);
+    this.scrubber.renderScale();
     this.renderCells();
+  }
+
+  #renderHeadings() {
+    const oldHeadings = this.#headings;
+    this.#headings = new Map();
+    for (const { month, count, top } of this.scroller.getRenderedSections()) {
+      if (!month) continue;
+      const key = `${month} ${count}`;
+      const heading =
+        oldHeadings.get(key) ?? this.scroller.content.appendChild(createHeading(month, count));
+      heading.style.transform = this.scroller.getTransform(0, top);
+      oldHeadings.delete(key);
+      this.#headings.set(key, heading);
+    }
+    oldHeadings.forEach((heading) => heading.remove());
   }
 
   /**
@@ -169,7 +206,9 @@ export class EntryList {
     const cell = this.#cells.get(index) ?? this.#insertCell(index);
     if (cell.firstChild !== (content?.element ?? null))
       cell.replaceChildren(...(content ? [content.element] : []));
-    cell.style.transform = this.scroller.getTransform(index);
+    const { column, cellTop } = this.scroller.layout.locateCell(index);
+    cell.style.transform = this.scroller.getTransform(column, cellTop);
+    cell.classList.toggle("focused", index === this.selection?.focusedIndex);
     const setSize = String(this.window?.totalCount);
     if (cell.ariaSetSize !== setSize) cell.ariaSetSize = setSize;
     const selectedState = String(
@@ -195,4 +234,17 @@ export class EntryList {
     this.#cells.set(index, cell);
     return cell;
   }
+}
+
+/**
+ * @param {string} month
+ * @param {number} count
+ */
+function createHeading(month, count) {
+  return createElement(
+    "div",
+    { class: "month-heading", role: "presentation" },
+    createElement("span", { class: "strong" }, formatPeriod(month)),
+    createElement("span", { class: "hint" }, formatCount(count, "item")),
+  );
 }

@@ -19,7 +19,7 @@ export class EntrySelection {
   /** The entry that keys act on. Outside the window, its index is an estimate. */
   focusedEntry = /** @type {Entry | null} */ (null);
   focusedIndex = -1;
-  /** Whether the entry at `focusedIndex` is to be selected once it has loaded. */
+  /** Whether the entry at `focusedIndex` is to get the focus once it has loaded. */
   #isPending = false;
   /** Where a range starts. */
   #originId = /** @type {string | undefined} */ (undefined);
@@ -61,7 +61,7 @@ export class EntrySelection {
   followWindow() {
     const id = this.focusedEntry?.id ?? this.#originId;
     const index = id === undefined ? -1 : this.#window.findIndex(id);
-    if (this.#isPending) this.selectIndex(Math.min(this.focusedIndex, this.#window.totalCount - 1));
+    if (this.#isPending) this.moveFocus(Math.min(this.focusedIndex, this.#window.totalCount - 1));
     else if (index >= 0) this.#focusIndex(index);
     else if (this.isFocusUnlisted) this.#followPrecedingEntries();
     if (this.#checkedReloadCount === this.#window.reloadCount) return;
@@ -118,6 +118,17 @@ export class EntrySelection {
     this.#originId = this.focusedEntry?.id;
     this.#isPending = index >= 0 && !this.focusedEntry;
     if (!this.#isPending) this.selectFocusedEntry();
+  }
+
+  /**
+   * Selects only the entry at `index`, unless several are selected: those stay selected.
+   * @param {number} index
+   */
+  moveFocus(index) {
+    if (!this.isMultiple) return this.selectIndex(index);
+    this.#focusIndex(index);
+    this.#isPending = index >= 0 && !this.focusedEntry;
+    this.#handleChange();
   }
 
   startToggling() {

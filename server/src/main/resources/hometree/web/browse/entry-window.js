@@ -91,14 +91,16 @@ export class EntryWindow {
    * @param {number} offset
    * @param {number} limit
    * @param {Anchor[]} anchors
+   * @param {boolean} [months] whether to count the entries of each month
    */
-  loadPage(offset, limit, anchors) {
+  loadPage(offset, limit, anchors, months) {
     const query = {
       ...this.#query,
       offset,
       limit,
       directories_first: true,
       annotations: true,
+      months: months || undefined,
       anchors: anchors.map(({ id, index }) => `${index}:${id}`).join(",") || undefined,
     };
     return getJson(query.rule === undefined ? "list" : "search", query, this.#signal);
@@ -157,7 +159,7 @@ export class EntryWindow {
     this.move = { from: pivotIndex, to: pivotIndex };
     try {
       const startMillis = performance.now();
-      const page = await this.loadPage(offset, limit, anchors);
+      const page = await this.loadPage(offset, limit, anchors, this.#query.sort === "taken");
       this.#loadMillis = performance.now() - startMillis;
       this.offset = page.offset;
       this.entries = page.entries;

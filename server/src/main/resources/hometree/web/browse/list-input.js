@@ -41,6 +41,8 @@ export function installListInput(list, { handleClick, handleOpen }) {
     if ((ctrlKey || metaKey) && key.toLowerCase() === "a") return () => selection.selectAll();
     if (metaKey) return undefined;
     if (key === "Escape") return () => selection.selectIndex(-1);
+    if (key === " " && selection.isMultiple)
+      return () => selection.toggleIndex(selection.focusedIndex);
     if (key === "Enter" || key === " ")
       return () => selection.focusedEntry && handleOpen(selection.focusedEntry);
     const index = findTargetIndex(list, key, selection);
@@ -48,7 +50,7 @@ export function installListInput(list, { handleClick, handleOpen }) {
     return () =>
       shiftKey
         ? selection.extendTo(list.revealIndex(index))
-        : selection.selectIndex(list.revealIndex(index));
+        : selection.moveFocus(list.revealIndex(index));
   }
 }
 
@@ -62,11 +64,16 @@ function findTargetIndex({ scroller }, key, { focusedIndex, isFocusUnlisted }) {
     focusedIndex < 0
       ? scroller.firstVisibleIndex
       : focusedIndex + step - Number(isFocusUnlisted && step > 0);
+  const addRow = (/** @type {1 | -1} */ direction) =>
+    focusedIndex < 0
+      ? scroller.firstVisibleIndex
+      : scroller.layout.findAdjacentCell(focusedIndex, direction) -
+        Number(isFocusUnlisted && direction > 0);
   return new Map([
     ["ArrowLeft", addStep(-1)],
     ["ArrowRight", addStep(1)],
-    ["ArrowUp", addStep(-scroller.columnCount)],
-    ["ArrowDown", addStep(scroller.columnCount)],
+    ["ArrowUp", addRow(-1)],
+    ["ArrowDown", addRow(1)],
     ["PageUp", addStep(-scroller.pageSize)],
     ["PageDown", addStep(scroller.pageSize)],
     ["Home", 0],

@@ -3,9 +3,10 @@ import { hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
 import { DEVICES_PATH, getParentPath, isWithin, splitPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
+import { interpretSearch } from "../core/search-words.js";
 import { openAddVolumeDialog } from "../pages/volume-dialogs.js";
 import { createButton, createEmptyState, createHint } from "../ui/controls.js";
-import { createElement } from "../ui/dom.js";
+import { createElement, createUserText } from "../ui/dom.js";
 import { createRuleError } from "../ui/rule-error.js";
 
 /**
@@ -46,7 +47,11 @@ export function createListingMessage({ path, rule }, { error, totalCount }) {
     return createEmptyState(
       "search",
       "No files match",
-      createHint("Try part of a name, or a rule such as kind:photo taken:2019."),
+      describeSearch(rule ?? ""),
+      createHint("The contents of files are not searched."),
+      createHint(
+        "Try fewer words, a month such as july 2016, or a rule such as kind:photo taken:2019.",
+      ),
     );
   }
   if (isWithin(path, DEVICES_PATH) && splitPath(path).length <= 2) {
@@ -62,4 +67,16 @@ export function createListingMessage({ path, rule }, { error, totalCount }) {
     );
   }
   return createEmptyState("directory", "This folder is empty");
+}
+
+/** @param {string} text */
+function describeSearch(text) {
+  const { words, addition } = interpretSearch(text);
+  if (words.length === 0)
+    return createHint("Searched every device with the rule ", createElement("code", {}, text));
+  return createHint(
+    "Searched the names of files and their folders, tags and notes for ",
+    createUserText(words.map((word) => `“${word}”`).join(" and ")),
+    addition ? `. The search included ${addition}.` : ".",
+  );
 }

@@ -4,6 +4,7 @@ import { formatCount, formatDate } from "../core/format.js";
 import { subscribe } from "../core/live.js";
 import { DEVICES_PATH, isWithin } from "../core/paths.js";
 import { buildLink, buildSearchLink } from "../core/router.js";
+import { interpretSearch } from "../core/search-words.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { openClutterEditor } from "../folders/clutter-editor.js";
 import { createButton, createHint } from "../ui/controls.js";
@@ -25,6 +26,7 @@ export function createListingNotes(signal) {
     updateChildren(
       element,
       createRuleWarnings(shownPage),
+      Boolean(shownPage.total_count) && shownSource.rule && createSearchNote(shownSource.rule),
       shownPage.reference_date && createReferenceDateNote(shownPage.reference_date),
       shownPage.clutter_count ? createClutterNote(shownSource, shownPage.clutter_count) : null,
       missing && shownSource.path && createMissingNote(shownSource.path, missing),
@@ -58,6 +60,12 @@ export function createListingNotes(signal) {
 
   subscribe("records", loadMissing, signal);
   return { element, showListing };
+}
+
+/** @param {string} text */
+function createSearchNote(text) {
+  const { addition } = interpretSearch(text);
+  return addition && createHint(`Includes ${addition}.`);
 }
 
 /** @param {string} date such as 2019-12-31 */
@@ -94,7 +102,9 @@ function createMissingNote(folder, { entries, total_count: totalCount }) {
  */
 function createClutterNote(source, fileCount) {
   async function showClutter() {
-    const rule = source.rule ?? (await getJson("stat", source)).rule;
+    const rule = source.rule
+      ? interpretSearch(source.rule).folderRule
+      : (await getJson("stat", source)).rule;
     location.assign(buildSearchLink(`(${rule}) clutter:only`));
   }
   return createHint(

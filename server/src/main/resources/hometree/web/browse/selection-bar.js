@@ -1,11 +1,12 @@
 /** @import { EntrySelection } from "./entry-selection.js" */
 import { getJson, ignoreErrorCode, sendJson } from "../core/api.js";
 import { formatInteger } from "../core/format.js";
+import { DEVICES_PATH, isWithin } from "../core/paths.js";
 import { mapConcurrently } from "../core/tasks.js";
-import { openBulkEditor } from "../details/bulk-editor.js";
+import { openBulkEditor, openBulkNoteEditor } from "../details/bulk-editor.js";
 import { checkIncludesCopies, scopeDetails } from "../details/entry-edits.js";
 import { hasAttributes } from "../details/fields.js";
-import { openLinkDialog } from "../folders/folder-actions.js";
+import { openLinkDialog, unlinkEntries } from "../folders/folder-actions.js";
 import { downloadArchive } from "../preview/archive.js";
 import { createButton, createIconButton } from "../ui/controls.js";
 import { createElement } from "../ui/dom.js";
@@ -65,6 +66,7 @@ export function createSelectionBar(selection, source, listingSignal) {
     );
   }
 
+  const { path = "/" } = source;
   return [
     createIconButton("close", "Clear the selection", () => selection.selectIndex(-1)),
     createElement(
@@ -80,10 +82,24 @@ export function createSelectionBar(selection, source, listingSignal) {
         icon: "tag",
         requires: "edit",
       }),
+      createButton("Add a note", () => applyToDiskEntries(openBulkNoteEditor), {
+        icon: "edit",
+        requires: "edit",
+      }),
       createButton("Add to folder", () => applyToDiskEntries(openLinkDialog), {
         icon: "newFolder",
         requires: "edit",
       }),
+      path !== "/" &&
+        !isWithin(path, DEVICES_PATH) &&
+        createButton(
+          "Remove from album",
+          () => applyToDiskEntries((entries) => unlinkEntries(entries, path)),
+          {
+            icon: "close",
+            requires: "edit",
+          },
+        ),
       createButton("Download", () => applyToSelection(downloadSelection), { icon: "download" }),
     ),
   ];

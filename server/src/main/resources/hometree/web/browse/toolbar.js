@@ -2,6 +2,7 @@
 import { formatCount } from "../core/format.js";
 import { getBaseName, getParentPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
+import { PICTURES_RULE, interpretSearch } from "../core/search-words.js";
 import { openRuleEditor } from "../folders/rule-editor.js";
 import { createBreadcrumbs } from "../ui/breadcrumbs.js";
 import { createButton, createIconButton, createSelect } from "../ui/controls.js";
@@ -54,7 +55,7 @@ export function createToolbar({
       createElement(
         "h1",
         { class: "truncate" },
-        path ? createUserText(getBaseName(path)) : "Search",
+        path ? createUserText(getBaseName(path)) : rule === PICTURES_RULE ? "Photos" : "Search",
       ),
       createElement(
         "span",
@@ -65,10 +66,14 @@ export function createToolbar({
     createBox(
       "listing-tools",
       rule &&
-        createButton("Save as folder", () => openRuleEditor({ rule }), {
-          icon: "newFolder",
-          requires: "household",
-        }),
+        createButton(
+          "Save as folder",
+          () => openRuleEditor({ rule: interpretSearch(rule).folderRule }),
+          {
+            icon: "newFolder",
+            requires: "household",
+          },
+        ),
       path === "/" &&
         createButton("New folder", () => openRuleEditor({}), {
           icon: "newFolder",

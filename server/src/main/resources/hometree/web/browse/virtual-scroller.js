@@ -1,4 +1,5 @@
 import { createBox } from "../ui/dom.js";
+import { GridLayout } from "./grid-layout.js";
 import { MAX_ELEMENT_HEIGHT, UNSCALED_MARGIN, mapPosition } from "./scroll-mapping.js";
 
 /** A longer move within one scroll event is a drag of the scroll bar, not a wheel or a swipe. */
@@ -7,15 +8,13 @@ const REALIGN_DELAY_MILLIS = 200;
 const OVERSCAN_PIXELS = 300;
 
 /**
- * Tracks which cells of a uniform grid are visible. The browser does the scrolling: steps move the
+ * Tracks which cells of a layout are visible. The browser does the scrolling: steps move the
  * content 1:1, drags move it proportionally, and the scroll bar is realigned when scrolling pauses.
  */
 export class VirtualScroller {
   content = createBox("scroller-content");
   element = createBox("scroller", this.content);
-  columnCount = 1;
-  #rowHeight = 1;
-  #cellCount = 0;
+  layout = new GridLayout(0, 1, 1);
   #viewportHeight = 0;
   #scrollTop = 0;
   /** The position in the full content minus the position in the scrolled element. */
@@ -30,72 +29,80 @@ export class VirtualScroller {
   }
 
   /**
-   * @param {number} cellCount
-   * @param {number} columnCount
-   * @param {number} rowHeight
+   * @param {GridLayout} layout
    * @param {{from: number, to: number}} move cell `to` appears at the height that `from` had
    */
-  setLayout(cellCount, columnCount, rowHeight, move) {
-    const isSameGrid = columnCount === this.columnCount && rowHeight === this.#rowHeight;
-    const viewportHeight = this.element.clientHeight;
-    const isSameSize = cellCount === this.#cellCount && viewportHeight === this.#viewportHeight;
-    if (isSameGrid && isSameSize && move.from === move.to) return;
+  setLayout(layout, move) {
+    const old = this.layout;
+    const isSameGrid = layout.columnCount === old.columnCount && layout.rowHeight === old.rowHeight;
     // A scroll event may be pending.
     const oldPosition = this.element.scrollTop + this.#offset;
-    const viewportTop = this.#getTop(move.from) - oldPosition;
-    this.#cellCount = cellCount;
-    this.columnCount = columnCount;
-    this.#rowHeight = rowHeight;
-    this.#viewportHeight = viewportHeight;
-    this.content.style.height = `${Math.min(this.#contentHeight, MAX_ELEMENT_HEIGHT)}px`;
-    this.content.style.setProperty("--column-count", String(columnCount));
-    this.content.style.setProperty("--row-height", `${rowHeight}px`);
-    const position = this.#getTop(move.to) - (isSameGrid ? viewportTop : Math.max(0, viewportTop));
+    const viewportTop = old.locateCell(move.from).top - oldPosition;
+    this.layout = layout;
+    this.#viewportHeight = this.element.clientHeight;
+    this.content.style.height = `${Math.min(layout.height, MAX_ELEMENT_HEIGHT)}px`;
+    this.content.style.setProperty("--column-count", String(layout.columnCount));
+    this.content.style.setProperty("--row-height", `${layout.rowHeight}px`);
+    const position =
+      layout.locateCell(move.to).top - (isSameGrid ? viewportTop : Math.max(0, viewportTop));
     // Assigning scrollTop would interrupt a swipe each time a file arrives.
     if (position !== oldPosition || position > this.#contentRange) this.#scrollTo(position);
   }
 
   get firstVisibleIndex() {
-    return Math.floor(this.#position / this.#rowHeight) * this.columnCount;
+    return this.layout.findRowStart(this.position);
   }
 
   /** The number of cells in the rows that fit the viewport. */
   get pageSize() {
-    return Math.max(1, Math.floor(this.#viewportHeight / this.#rowHeight)) * this.columnCount;
+    const { rowHeight, columnCount } = this.layout;
+    return Math.max(1, Math.floor(this.#viewportHeight / rowHeight)) * columnCount;
+  }
+
+  get isScrollable() {
+    return this.#contentRange > 0;
   }
 
   /** Returns the cells to draw, as [start, end). */
   getRenderRange() {
-    const firstRow = Math.max(0, Math.floor((this.#position - OVERSCAN_PIXELS) / this.#rowHeight));
-    const endRow = Math.ceil(
-      (this.#position + this.#viewportHeight + OVERSCAN_PIXELS) / this.#rowHeight,
-    );
+    const { layout, position } = this;
+    const lastRowStart = layout.findRowStart(position + this.#viewportHeight + OVERSCAN_PIXELS - 1);
     return {
-      start: firstRow * this.columnCount,
-      end: Math.min(this.#cellCount, endRow * this.columnCount),
+      start: layout.findRowStart(position - OVERSCAN_PIXELS),
+      end: Math.min(layout.cellCount, lastRowStart + layout.columnCount),
     };
   }
 
-  /**
-   * Returns the CSS transform that positions cell `index` in `content`.
-   * @param {number} index
-   */
-  getTransform(index) {
-    return `translate(${(index % this.columnCount) * 100}%, ${this.#getTop(index) - this.#offset}px)`;
+  /** Returns the sections whose headings may be visible. */
+  getRenderedSections() {
+    const { layout, position } = this;
+    return layout.sections.slice(
+      layout.findSectionIndex(position - OVERSCAN_PIXELS),
+      layout.findSectionIndex(position + this.#viewportHeight + OVERSCAN_PIXELS) + 1,
+    );
   }
 
   /**
-   * Returns the distance of cell `index` from the top of the viewport.
+   * Returns the CSS transform that positions a cell or a heading in `content`.
+   * @param {number} column
+   * @param {number} top
+   */
+  getTransform(column, top) {
+    return `translate(${column * 100}%, ${top - this.#offset}px)`;
+  }
+
+  /**
+   * Returns the distance of the row of cell `index` from the top of the viewport.
    * @param {number} index
    */
   getViewportTop(index) {
-    return this.#getTop(index) - this.#position;
+    return this.layout.locateCell(index).top - this.position;
   }
 
   /** @param {number} index */
   isVisible(index) {
-    const top = this.getViewportTop(index);
-    return index >= 0 && top > -this.#rowHeight && top < this.#viewportHeight;
+    const { top, bottom } = this.layout.locateCell(index);
+    return index >= 0 && bottom > this.position && top < this.position + this.#viewportHeight;
   }
 
   /**
@@ -103,7 +110,7 @@ export class VirtualScroller {
    * @param {number} viewportTop
    */
   scrollToIndex(index, viewportTop) {
-    this.#scrollTo(this.#getTop(index) - viewportTop);
+    this.#scrollTo(this.layout.locateCell(index).top - viewportTop);
   }
 
   /**
@@ -111,27 +118,17 @@ export class VirtualScroller {
    * @param {number} index
    */
   revealIndex(index) {
-    const top = this.#getTop(index);
-    this.#scrollTo(
-      Math.min(top, Math.max(this.#position, top + this.#rowHeight - this.#viewportHeight)),
-    );
+    const { top, bottom } = this.layout.locateCell(index);
+    this.#scrollTo(Math.min(top, Math.max(this.position, bottom - this.#viewportHeight)));
   }
 
-  /** @param {number} index */
-  #getTop(index) {
-    return Math.floor(index / this.columnCount) * this.#rowHeight;
-  }
-
-  get #position() {
+  /** The distance of the viewport from the top of the layout. */
+  get position() {
     return this.#scrollTop + this.#offset;
   }
 
-  get #contentHeight() {
-    return Math.ceil(this.#cellCount / this.columnCount) * this.#rowHeight;
-  }
-
   get #contentRange() {
-    return Math.max(0, this.#contentHeight - this.#viewportHeight);
+    return Math.max(0, this.layout.height - this.#viewportHeight);
   }
 
   get #scrollRange() {
@@ -149,7 +146,7 @@ export class VirtualScroller {
 
   #realignScrollBar() {
     // A scroll whose event is still pending would be undone; that event restarts the timer.
-    if (this.element.scrollTop === this.#scrollTop) this.#scrollTo(this.#position);
+    if (this.element.scrollTop === this.#scrollTop) this.#scrollTo(this.position);
   }
 
   #handleScroll() {
@@ -164,7 +161,7 @@ export class VirtualScroller {
     if (this.#offset !== mappedOffset) {
       const isNearEnd = Math.min(scrollTop, this.#scrollRange - scrollTop) < UNSCALED_MARGIN / 2;
       this.#realignTimer = setTimeout(() => this.#realignScrollBar(), REALIGN_DELAY_MILLIS);
-      if (isNearEnd) this.#scrollTo(this.#position);
+      if (isNearEnd) this.#scrollTo(this.position);
     }
     this.#renderCells();
   }

@@ -54,3 +54,11 @@ export function foldCase(text) {
 export function quoteRuleValue(text) {
   return `"${text.replace(/["\\*?]/g, "\\$&")}"`;
 }
+
+/**
+ * Returns what a file keeps when a program saves it by deleting it and creating it again.
+ * @param {Entry} entry of one listing
+ */
+export function getLocation(entry) {
+  return entry.path ?? `${entry.device}/${entry.name}`;
+}

@@ -11,6 +11,7 @@ import {
   updateChildren,
 } from "../ui/dom.js";
 import { buildEdit, getRating, getTags, loadCopyEdits, scopeDetails } from "./entry-edits.js";
+import { parseTags } from "./tag-text.js";
 import { createTextAttribute } from "./text-attribute.js";
 
 const RATINGS = [1, 2, 3, 4, 5];
@@ -102,12 +103,13 @@ export function createAttributeEditor(initialDetails, includesCopies) {
   }
 
   function addTag() {
-    const tag = tagInput.value.trim().normalize();
+    const text = tagInput.value;
+    const addedTags = parseTags(text);
     tagInput.value = "";
-    if (!tag) return;
+    if (addedTags.length === 0) return;
     runAction(() =>
-      saveChanges({ add_tags: [tag] }).catch((error) => {
-        tagInput.value ||= tag;
+      saveChanges({ add_tags: addedTags }).catch((error) => {
+        tagInput.value ||= text;
         throw error;
       }),
     );

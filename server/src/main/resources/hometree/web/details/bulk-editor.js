@@ -5,6 +5,7 @@ import { openDialog } from "../ui/dialog.js";
 import { createElement } from "../ui/dom.js";
 import { confirmEdit } from "../ui/edit-confirmation.js";
 import { buildEdit, getTags, loadCopyEdits } from "./entry-edits.js";
+import { parseTags } from "./tag-text.js";
 
 /** @type {[string, string][]} */
 const RATING_OPTIONS = [
@@ -36,35 +37,71 @@ export function openBulkEditor(entries) {
   async function saveEdits() {
     /** @type {Changes} */
     const changes = {
-      add_tags: [tagInput.value.trim().normalize()].filter(Boolean),
+      add_tags: parseTags(tagInput.value),
       remove_tags: [tagSelect.value].filter(Boolean),
       set: ratingSelect.value ? { rating: Number(ratingSelect.value) || null } : {},
     };
-    if (!tagInput.value.trim() && !tagSelect.value && !ratingSelect.value) return;
+    if (!changes.add_tags?.length && !tagSelect.value && !ratingSelect.value) return;
     // A copy of one selected entry may be selected itself.
     const edits = new Map(entries.map((entry) => [entry.id, buildEdit(entry, changes)]));
     for (const entry of entries) {
       for (const edit of await loadCopyEdits(entry, changes))
         edits.set(edit.id, edits.get(edit.id) ?? edit);
     }
-    try {
-      await sendJson("POST", "edits", {}, { edits: [...edits.values()] });
-    } catch (error) {
-      if (!hasErrorCode(error, "edit_conflict")) throw error;
-      throw new Error(
-        "Not saved: one of them was just changed elsewhere. Cancel, check them and try again.",
-      );
-    }
+    await sendEdits([...edits.values()]);
     confirmEdit(`Changed ${subject}`);
   }
 
   openDialog({
     title: `Tag or rate ${subject}`,
     content: [
-      createField("Add a tag", tagInput),
+      createField("Add tags", tagInput, "Separate several with commas."),
       tags.length > 0 && createField("Remove a tag", tagSelect),
       createField("Rating", ratingSelect),
     ],
     submit: { label: "Save", action: saveEdits },
   });
+}
+
+/**
+ * Opens a dialog that adds one text to the notes of all of `entries`, and replaces none.
+ * @param {Details[]} entries
+ */
+export function openBulkNoteEditor(entries) {
+  const input = createElement("textarea", {
+    id: "added-note",
+    rows: 3,
+    required: true,
+    autofocus: true,
+  });
+  const subject = formatCount(entries.length, "item");
+
+  async function saveNotes() {
+    const text = input.value.trim();
+    const edits = entries.flatMap((entry) => {
+      const { note } = entry.attributes;
+      if (!text || `\n${note ?? ""}\n`.includes(`\n${text}\n`)) return [];
+      return buildEdit(entry, { set: { note: note ? `${note}\n${text}` : text } });
+    });
+    if (edits.length > 0) await sendEdits(edits);
+    confirmEdit(`Changed ${formatCount(edits.length, "item")}`);
+  }
+
+  openDialog({
+    title: `Add a note to ${subject}`,
+    content: createField("Note", input, "It goes below any note that an item already has."),
+    submit: { label: "Save", action: saveNotes },
+  });
+}
+
+/** @param {AnnotationEdit[]} edits */
+async function sendEdits(edits) {
+  try {
+    await sendJson("POST", "edits", {}, { edits });
+  } catch (error) {
+    if (!hasErrorCode(error, "edit_conflict")) throw error;
+    throw new Error(
+      "Not saved: one of them was just changed elsewhere. Cancel, check them and try again.",
+    );
+  }
 }

@@ -1,8 +1,9 @@
 // The panel beside the listing; a sheet on narrow screens.
-import { getJson, hasErrorCode } from "../core/api.js";
+import { IS_PAIRED, getJson, hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
 import { liveState, subscribe } from "../core/live.js";
 import { getBaseName, getParentPath } from "../core/paths.js";
+import { buildLink } from "../core/router.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { openAddVolumeDialog } from "../pages/volume-dialogs.js";
 import {
@@ -109,6 +110,12 @@ function showIntroduction(container, signal) {
     "No files yet",
     createHint("Add a directory or drive. Its files stay where they are and are never changed."),
     createButton("Add a volume", openAddVolumeDialog, { icon: "plus", variant: "primary" }),
+    !IS_PAIRED &&
+      createElement(
+        "a",
+        { class: "button", href: buildLink("welcome") },
+        "Choose from your folders",
+      ),
   );
   function renderIntroduction() {
     const isEmpty = liveState.status?.state === "ready" && liveState.status.file_count === 0;

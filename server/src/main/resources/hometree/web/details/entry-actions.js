@@ -3,8 +3,10 @@ import { DEVICES_PATH, isWithin } from "../core/paths.js";
 import { buildLink } from "../core/router.js";
 import { confirmDeleteFolder, openLinkDialog, openMoveDialog } from "../folders/folder-actions.js";
 import { openRuleEditor } from "../folders/rule-editor.js";
+import { confirmStopSharing } from "../pages/sharing.js";
 import { downloadArchive } from "../preview/archive.js";
 import { downloadFile } from "../preview/content.js";
+import { createOpenButton, createRevealButton } from "../preview/open-in-program.js";
 import { describeAvailability } from "../ui/availability.js";
 import { openAddBackupDialog } from "../pages/backup-dialogs.js";
 import { createButton } from "../ui/controls.js";
@@ -47,6 +49,8 @@ export function createEntryActions(details, pins, parentPath) {
       ),
     createBox(
       "button-row",
+      createOpenButton(details),
+      hasAttributes(details) && createRevealButton(details),
       type === "file" &&
         createButton("Download", () => downloadFile(details), { icon: "download" }),
       type === "directory" &&
@@ -70,6 +74,11 @@ export function createEntryActions(details, pins, parentPath) {
           createIcon("storage"),
           "Space used",
         ),
+      !IS_PAIRED &&
+        type === "directory" &&
+        details.availability === "local" &&
+        hasAttributes(details) &&
+        createButton("Stop sharing", () => confirmStopSharing(details), { icon: "cloudOff" }),
       details.rule !== undefined && [
         createButton("Edit folder", () => openRuleEditor({ folder: details }), {
           icon: "edit",

@@ -18,7 +18,7 @@ export function createSearchIdeas() {
     "stack",
     createElement("h2", {}, "Find anything"),
     createHint(
-      "Search covers every device, even those that are switched off. Type part of a name, or try a rule:",
+      "Search covers every device, even those that are switched off. Type part of a name, a month such as july 2016, or a rule:",
     ),
     createBox(
       "search-ideas",

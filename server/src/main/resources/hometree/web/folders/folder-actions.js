@@ -64,3 +64,30 @@ export function openLinkDialog(entries) {
     submit: { label: "Add", action: linkEntries },
   });
 }
+
+/**
+ * Removes those of `entries` that were added to the folder at `path`, or to the folder of that group.
+ * @param {Details[]} entries
+ * @param {string} path
+ */
+export async function unlinkEntries(entries, path) {
+  let folder = await getJson("stat", { path });
+  while (folder.revision === null && folder.path !== "/")
+    folder = await getJson("stat", { path: getParentPath(folder.path) });
+  const ids = entries.filter(({ links }) => links.includes(folder.path)).map(({ id }) => id);
+  const name = getBaseName(folder.path);
+  if (ids.length === 0)
+    throw new Error(
+      `None of these was added to “${name}”: they are here because of a rule or their directory.`,
+    );
+  const body = { folder: folder.path, folder_id: folder.id, ids };
+  await sendJson("POST", "folders/unlink", {}, body);
+  const restCount = entries.length - ids.length;
+  const rest =
+    restCount > 0 ? `; ${formatCount(restCount, "is", "are")} there because of its rule` : "";
+  const undo = createButton("Undo", async () => {
+    await sendJson("POST", "folders/link", {}, body);
+    confirmEdit(`Added ${formatCount(ids.length, "item")} to ${name}`);
+  });
+  confirmEdit(`Removed ${formatCount(ids.length, "item")} from ${name}${rest}`, undo);
+}

@@ -57,7 +57,8 @@ function createFileChooser(name) {
     const text = input.value.trim();
     try {
       // A search that tests the size lists no directories.
-      const query = { rule: `${quoteRuleValue(text)} size:>=0`, limit: MAX_CANDIDATE_FILES };
+      const rule = `${quoteRuleValue(text)} size:>=0 hidden:true,false show:copies clutter:include`;
+      const query = { rule, limit: MAX_CANDIDATE_FILES };
       const page = text ? await getJson("search", query) : null;
       const entries = page?.entries ?? [];
       results.replaceChildren(

@@ -5,6 +5,7 @@ import { createDuplicatesPage } from "./duplicates.js";
 import { createMissingPage } from "./missing.js";
 import { createPinsPage } from "./pins.js";
 import { createStoragePage } from "./storage.js";
+import { createWelcomePage } from "./welcome.js";
 
 /** @type {Map<string, (parameters: URLSearchParams, signal: AbortSignal) => HTMLElement>} */
 export const PAGE_FACTORIES = new Map([
@@ -15,4 +16,5 @@ export const PAGE_FACTORIES = new Map([
   ["missing", createMissingPage],
   ["pins", createPinsPage],
   ["storage", createStoragePage],
+  ["welcome", createWelcomePage],
 ]);

@@ -14,11 +14,11 @@ export async function openInvitationDialog() {
       createElement(
         "p",
         {},
-        "Install hometree on the new computer and connect it to the same network. Then run this, with a name of your choice:",
+        "Install hometree on the new computer and connect it to the same network. Open it there, choose “Join a household” and paste this invitation:",
       ),
+      createCopyableText(invitation.code),
+      createHint("On a computer without a screen, run this and then “hometree service install”:"),
       createCopyableText(`hometree join ${invitation.code} --name NAME`),
-      createElement("p", {}, "Start it:"),
-      createCopyableText("hometree serve"),
       createHint(
         `The code works once, within ${lifetime}. Whoever uses it can read every file of the household.`,
       ),

@@ -2,13 +2,14 @@
 import { getJson } from "../core/api.js";
 import { getFileType } from "../core/file-types.js";
 import { formatBytes, formatCount } from "../core/format.js";
-import { DEVICES_PATH, joinPath } from "../core/paths.js";
+import { DEVICES_PATH, isWithin, joinPath } from "../core/paths.js";
 import { buildLink, buildPathLink, buildSearchLink } from "../core/router.js";
 import { createBreadcrumbs } from "../ui/breadcrumbs.js";
 import { createHint, createProgressBar } from "../ui/controls.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
 import { createReportPage } from "./report-page.js";
+import { createIgnoredGroups, getVolumePath } from "./volumes.js";
 
 const MAX_SHOWN_CHILDREN = 50;
 const RELOAD_PAUSE_FACTOR = 15;
@@ -20,7 +21,10 @@ const RELOAD_PAUSE_FACTOR = 15;
 export function createStoragePage(parameters, signal) {
   const path = parameters.get("path") ?? DEVICES_PATH;
   async function loadContent() {
-    const usage = await getJson("du", { path, limit: MAX_SHOWN_CHILDREN }, signal);
+    const [usage, { volumes }] = await Promise.all([
+      getJson("du", { path, limit: MAX_SHOWN_CHILDREN }, signal),
+      getJson("volumes", {}, signal),
+    ]);
     const hiddenCount = usage.total_count - usage.entries.length;
     return [
       createBox(
@@ -51,6 +55,7 @@ export function createStoragePage(parameters, signal) {
           usage.entries.map((entry) => createUsageRow(path, entry, usage.byte_count)),
         ),
       hiddenCount > 0 && createHint(`and ${formatCount(hiddenCount, "smaller item")}`),
+      isWithin(path, DEVICES_PATH) && createOmissions(path, volumes),
     ];
   }
   const description =
@@ -63,6 +68,50 @@ export function createStoragePage(parameters, signal) {
     pauseFactor: RELOAD_PAUSE_FACTOR,
     signal,
   });
+}
+
+/**
+ * Says why the disks below or around `path` hold more than the report shows.
+ * @param {string} path
+ * @param {Volume[]} volumes
+ */
+function createOmissions(path, volumes) {
+  const related = volumes.filter(
+    (volume) => isWithin(getVolumePath(volume), path) || isWithin(path, getVolumePath(volume)),
+  );
+  const otherDevices = new Set(
+    related.filter((volume) => !volume.path).map(({ device }) => device),
+  );
+  return createBox(
+    "card stack omissions",
+    createElement("h2", {}, "Not counted"),
+    createHint(
+      "Only shared files are counted. A disk also holds what is outside its volumes, and what their scans leave out, such as caches, trash, snapshots, passwords and folders that are not shared.",
+    ),
+    related.map(({ name, ignored = [] }) => {
+      const itemCount = ignored.reduce((sum, { count }) => sum + count, 0);
+      return (
+        itemCount > 0 &&
+        createElement(
+          "details",
+          { class: "ignored-paths" },
+          createElement(
+            "summary",
+            {},
+            `${formatCount(itemCount, "item")} left out of `,
+            createUserText(name),
+          ),
+          createIgnoredGroups(ignored),
+        )
+      );
+    }),
+    otherDevices.size > 0 &&
+      createHint(
+        "For the volumes of ",
+        createUserText([...otherDevices].join(", ")),
+        ", see this page on that device.",
+      ),
+  );
 }
 
 /**

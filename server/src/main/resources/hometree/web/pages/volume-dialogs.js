@@ -5,8 +5,10 @@ import { openDialog } from "../ui/dialog.js";
 import { createElement } from "../ui/dom.js";
 import { createPathPicker } from "../ui/path-picker.js";
 import { showToast } from "../ui/toast.js";
+import { createSubdirectoryChooser } from "./sharing.js";
 
-export function openAddVolumeDialog() {
+/** @param {{staysOnPage?: boolean}} [options] */
+export function openAddVolumeDialog({ staysOnPage } = {}) {
   const pathInput = createElement("input", {
     id: "volume-path",
     required: true,
@@ -25,7 +27,13 @@ export function openAddVolumeDialog() {
   const getPath = () => pathInput.value.trim().replace(/^(["'])(.*)\1$/, "$2");
   const getDefaultName = () =>
     getPath().replace(/^~$/, "home").split(/[/\\]/).findLast(Boolean) ?? "";
-  pathInput.addEventListener("input", () => (nameInput.placeholder = getDefaultName()));
+  const subdirectories = createElement("div", { id: "volume-subdirectories" });
+  let chooser = /** @type {ReturnType<typeof createSubdirectoryChooser> | null} */ (null);
+  pathInput.addEventListener("input", () => {
+    nameInput.placeholder = getDefaultName();
+    chooser = getPath() ? createSubdirectoryChooser(getPath()) : null;
+    subdirectories.replaceChildren(chooser?.element ?? "");
+  });
   async function addVolume() {
     const name = nameInput.value.trim() || getDefaultName();
     await sendJson(
@@ -36,13 +44,14 @@ export function openAddVolumeDialog() {
         path: getPath(),
         name,
         portable: portableInput.checked,
+        exclude: chooser?.listExcludedPaths(),
         managed: managedInput.checked,
         ...inclusions.getValues(),
       },
     );
     showToast(`Added ${name}. Its files appear as they are scanned.`);
     // That page says what the scan leaves out.
-    location.assign(buildLink("devices"));
+    if (!staysOnPage) location.assign(buildLink("devices"));
   }
   openDialog({
     title: "Add a volume",
@@ -53,6 +62,7 @@ export function openAddVolumeDialog() {
         "Type its path, or choose it below. hometree writes only in a managed volume.",
       ),
       createPathPicker(pathInput, () => getJson("directories", { path: getPath() })),
+      subdirectories,
       createField("Name", nameInput),
       createCheckboxField("This is a portable drive that moves between devices", portableInput),
       createCheckboxField(

@@ -16,6 +16,7 @@ import { createBox, createElement, createKeyedBox, createUserText } from "../ui/
 import { createIcon } from "../ui/icons.js";
 import { showToast } from "../ui/toast.js";
 import { createSectionHeader } from "./report-page.js";
+import { resumeSharing } from "./sharing.js";
 import { openAddVolumeDialog, openVolumeSettings } from "./volume-dialogs.js";
 
 /**
@@ -46,10 +47,7 @@ export function createVolumesSection({ volumes, removed_volumes: removedVolumes 
  */
 function createVolumeRow(volume, isOwner) {
   const { id, name, state } = volume;
-  const treePath = joinPath(
-    volume.portable ? DEVICES_PATH : joinPath(DEVICES_PATH, volume.device),
-    name,
-  );
+  const treePath = getVolumePath(volume);
   const rescanVolume = async () => {
     await sendJson("POST", "volumes/rescan", { volume: id });
     showToast(`Rescanned ${name}`);
@@ -80,6 +78,7 @@ function createVolumeRow(volume, isOwner) {
         createProgressBar(`Scan of ${name}`, volume.scanned_count, volume.known_count),
       volume.errors?.map(createErrorText),
       volume.path && createSharingReport(volume),
+      isOwner && createExcludedRows(volume),
     ),
     isOwner && state === "old_copy" && createButton("Accept", confirmAccept),
     volume.path && createIconButton("refresh", `Rescan ${name}`, rescanVolume),
@@ -105,6 +104,26 @@ function createRemovedVolumeRow({ id, name, device }) {
   );
 }
 
+/** @param {Volume} volume */
+export function getVolumePath({ portable, device, name }) {
+  return joinPath(portable ? DEVICES_PATH : joinPath(DEVICES_PATH, device), name);
+}
+
+/** @param {Volume} volume */
+function createExcludedRows(volume) {
+  const paths = volume.ignored?.find(({ reason }) => reason === "excluded")?.paths ?? [];
+  return paths.map((path) =>
+    createKeyedBox(
+      `excluded ${path}`,
+      "row excluded-directory",
+      createHint("Not shared: ", createUserText(path)),
+      createButton("Share again", () => resumeSharing(joinPath(getVolumePath(volume), path)), {
+        variant: "quiet",
+      }),
+    ),
+  );
+}
+
 /**
  * Says what the scan has left out, and who can read the rest.
  * @param {Volume} volume
@@ -123,15 +142,24 @@ function createSharingReport({
         "details",
         { class: "ignored-paths", "data-key": "ignored" },
         createElement("summary", {}, `${formatCount(ignoredCount, "item")} left out`),
-        ignored.map(({ description, count, paths }) => [
-          createElement("p", { class: "strong" }, formatError(description)),
-          createHint(
-            createUserText(paths.join(", ")),
-            count > paths.length && ` and ${formatInteger(count - paths.length)} more`,
-          ),
-        ]),
+        createIgnoredGroups(ignored),
       ),
   ];
+}
+
+/** @param {NonNullable<Volume["ignored"]>} ignored */
+export function createIgnoredGroups(ignored) {
+  return ignored.map(({ reason, description, count, paths }) => [
+    createElement(
+      "p",
+      { class: "strong" },
+      reason === "excluded" ? "Not shared" : formatError(description),
+    ),
+    createHint(
+      createUserText(paths.join(", ")),
+      count > paths.length && ` and ${formatInteger(count - paths.length)} more`,
+    ),
+  ]);
 }
 
 /** @param {Volume} volume */

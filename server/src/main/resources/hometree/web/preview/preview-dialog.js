@@ -5,6 +5,7 @@ import { createEmptyState, createHint, createIconButton } from "../ui/controls.j
 import { showModal } from "../ui/dialog.js";
 import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
 import { downloadFile } from "./content.js";
+import { canOpenInProgram, getOpenLabel, openInProgram } from "./open-in-program.js";
 import { createPreviewStage } from "./preview-stage.js";
 
 const MIN_SWIPE_PIXELS = 60;
@@ -60,6 +61,9 @@ export function openPreview({ moveSelection, openDetails, handleClose }) {
         createHint(`${position} · ${formatBytes(entry.size)}`),
       ),
       createBox("row", entry.availability === "offline" && createAvailabilityMark(entry)),
+      createIconButton("open", getOpenLabel(entry), () => openInProgram(entry), {
+        hidden: !canOpenInProgram(entry),
+      }),
       createIconButton("download", "Download", () => downloadFile(entry), {
         hidden: entry.type !== "file",
       }),

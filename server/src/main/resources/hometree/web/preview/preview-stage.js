@@ -3,12 +3,14 @@ import { ApiError, getJson, hasErrorCode } from "../core/api.js";
 import { getFileType } from "../core/file-types.js";
 import { formatError } from "../core/format.js";
 import { notifyChange, subscribe } from "../core/live.js";
+import { getLocation } from "../core/paths.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { describeUnavailableOwner } from "../ui/availability.js";
 import { createButton, createEmptyState, createHint } from "../ui/controls.js";
 import { createBox, createElement } from "../ui/dom.js";
 import { createThumbnail } from "../ui/thumbnails.js";
 import { downloadFile, readPrefix } from "./content.js";
+import { canOpenInProgram, createOpenButton } from "./open-in-program.js";
 import { createViewer } from "./viewers.js";
 
 /** @param {AbortSignal} signal aborted when the preview closes */
@@ -20,14 +22,19 @@ export function createPreviewStage(signal) {
   let needsOwner = false;
   /** Whether a device or drive has left or returned since the latest attempt started. */
   let hasConnectionChanged = false;
-  let playbackSeconds = 0;
+  /** The position in `entry`, which a new revision or a successor at its location keeps. */
+  let position = createPosition(null);
 
   /** @param {Entry} entry */
   function showEntry(entry) {
     const previous = shownEntry;
     shownEntry = entry;
     if (entry.id !== previous?.id || entry.revision !== previous.revision) {
-      playbackSeconds = 0;
+      const isSameFile =
+        position.entry &&
+        (entry.id === position.entry.id ||
+          (!previous && getLocation(entry) === getLocation(position.entry)));
+      position = isSameFile ? { ...position, entry } : createPosition(entry);
       loadViewer(entry);
     } else if ((entry.availability === "offline") !== (previous.availability === "offline"))
       handleConnectionChange();
@@ -87,26 +94,41 @@ export function createPreviewStage(signal) {
       const viewer = await createViewer(entry, signal, (event) =>
         diagnoseError(entry, event).catch(showFailure),
       );
-      if (!signal.aborted) element.replaceChildren(viewer);
+      if (!signal.aborted) showViewer(viewer);
     } catch (error) {
       showFailure(error);
     }
   }
 
+  /** @param {HTMLElement} viewer */
+  function showViewer(viewer) {
+    element.replaceChildren(viewer);
+    if (position.isPaused) element.querySelector("video, audio")?.removeAttribute("autoplay");
+    if (!viewer.matches(".text-viewer")) return;
+    viewer.scrollTop = position.scrollTop;
+    // The keys scroll the element that has the focus.
+    if (document.activeElement === element) viewer.focus();
+  }
+
   /** @param {Event} event */
-  function savePlaybackTime({ target }) {
-    if (target instanceof HTMLMediaElement) playbackSeconds = target.currentTime;
+  function savePosition({ target, type }) {
+    if (!(target instanceof HTMLMediaElement)) {
+      if (target instanceof Element && target.matches(".text-viewer"))
+        position.scrollTop = target.scrollTop;
+    } else if (type === "play" || type === "pause")
+      position.isPaused = target.paused && !target.error;
+    else position.playbackSeconds = target.currentTime;
   }
 
   /** @param {Event} event */
   function restorePlaybackTime({ target }) {
-    if (target instanceof HTMLMediaElement && playbackSeconds > 0)
-      target.currentTime = playbackSeconds;
+    if (target instanceof HTMLMediaElement && position.playbackSeconds > 0)
+      target.currentTime = position.playbackSeconds;
   }
 
-  // Media events do not bubble.
-  element.addEventListener("timeupdate", savePlaybackTime, { capture: true });
-  element.addEventListener("seeking", savePlaybackTime, { capture: true });
+  // These events do not bubble.
+  for (const type of ["timeupdate", "seeking", "play", "pause", "scroll"])
+    element.addEventListener(type, savePosition, { capture: true });
   element.addEventListener("loadedmetadata", restorePlaybackTime, { capture: true });
   subscribe("connection", handleConnectionChange, signal);
   subscribe("status", probeOwner, signal);
@@ -115,6 +137,11 @@ export function createPreviewStage(signal) {
     replaceContent();
   });
   return { element, showEntry, showNotice };
+}
+
+/** @param {Entry | null} entry */
+function createPosition(entry) {
+  return { entry, scrollTop: 0, playbackSeconds: 0, isPaused: false };
 }
 
 /**
@@ -155,9 +182,10 @@ function createFailure(entry, error, retry) {
         getFileType(entry),
         "This browser cannot show the file",
         explanation,
+        createOpenButton(entry),
         createButton("Download", () => downloadFile(entry), {
           icon: "download",
-          variant: "primary",
+          variant: canOpenInProgram(entry) ? undefined : "primary",
         }),
       )
     : createEmptyState(

@@ -38,7 +38,13 @@ export async function createViewer(entry, signal, onerror) {
   switch (isAmbiguous ? contentType : type) {
     case "photo":
       // In an img element, an SVG file runs no script and loads no resource.
-      return createElement("img", { class: "viewer", src: url, alt: entry.name, onerror });
+      return createElement("img", {
+        class: "viewer",
+        src: url,
+        alt: entry.name,
+        onerror,
+        onload: addBackdrop,
+      });
     case "video":
       return createElement("video", {
         class: "viewer",
@@ -78,4 +84,14 @@ export async function createViewer(entry, signal, onerror) {
         `This is the first ${formatBytes(MAX_TEXT_BYTES)}. Download the file to read the rest.`,
       ),
   );
+}
+
+/**
+ * Shrinks an image's element to the picture, whose transparent parts then show its background.
+ * @param {Event} event
+ */
+function addBackdrop({ target }) {
+  const image = /** @type {HTMLImageElement} */ (target);
+  image.style.setProperty("--aspect-ratio", String(image.naturalWidth / image.naturalHeight || 1));
+  image.classList.add("backdrop");
 }

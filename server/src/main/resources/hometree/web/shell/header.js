@@ -4,6 +4,7 @@ import { formatCount } from "../core/format.js";
 import { isReachable, liveState, subscribe } from "../core/live.js";
 import { buildLink, buildPathLink, buildSearchLink, getRoute } from "../core/router.js";
 import { isTreeCurrent, phoneState } from "../offline/background.js";
+import { PICTURES_RULE } from "../core/search-words.js";
 import { createIconButton } from "../ui/controls.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
@@ -32,7 +33,7 @@ function createSearchBox() {
     id: "search",
     type: "search",
     placeholder: "Search every device",
-    "aria-label": "Search every device, by name or with a rule",
+    "aria-label": "Search every device, by name, by month or with a rule",
     autocomplete: "off",
     autocapitalize: "off",
     spellcheck: "false",
@@ -47,19 +48,25 @@ function createSearchBox() {
   /** A whole search adds one entry to the history, not one per key. */
   function showResults() {
     const link = input.value.trim() ? buildSearchLink(input.value) : returnLink;
-    if (getRoute().parameters.has("rule")) location.replace(link);
+    if (isSearchShown()) location.replace(link);
     else location.assign(link);
   }
 
   function showRoute() {
     const rule = getRoute().parameters.get("rule");
-    if (rule === null) returnLink = location.hash || returnLink;
-    if (input.value.trim() !== (rule ?? "").trim()) input.value = rule ?? "";
+    if (!isSearchShown()) returnLink = location.hash || returnLink;
+    // The view "Photos" leaves the box empty for a search.
+    const text = rule === PICTURES_RULE && input.value.trim() !== rule ? "" : (rule ?? "");
+    if (input.value.trim() !== text.trim()) input.value = text;
   }
 
   addEventListener("hashchange", showRoute);
   showRoute();
   return createBox("search-box", createIcon("search"), input, createElement("kbd", {}, "/"));
+}
+
+function isSearchShown() {
+  return (getRoute().parameters.get("rule") ?? PICTURES_RULE) !== PICTURES_RULE;
 }
 
 function createSyncSummary() {

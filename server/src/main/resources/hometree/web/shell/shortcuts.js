@@ -7,6 +7,7 @@ const SHORTCUTS = [
   ["↑ ↓ ← →", "Move through files, folders and previews"],
   ["Home  End", "First or last entry"],
   ["Shift + arrows", "Select a range"],
+  ["Space", "Add an entry to several selected ones, or remove it"],
   ["Ctrl + A", "Select all"],
   ["Enter", "Open"],
   ["Backspace", "Go to the parent folder"],

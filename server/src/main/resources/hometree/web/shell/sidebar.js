@@ -2,7 +2,8 @@
 import { getJson } from "../core/api.js";
 import { formatCount, formatInteger } from "../core/format.js";
 import { liveState, subscribe } from "../core/live.js";
-import { buildLink, getListedPath, getRoute } from "../core/router.js";
+import { buildLink, buildSearchLink, getListedPath, getRoute } from "../core/router.js";
+import { PICTURES_RULE } from "../core/search-words.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 import { openRuleEditor } from "../folders/rule-editor.js";
 import { createBadge, createIconButton } from "../ui/controls.js";
@@ -13,6 +14,7 @@ import { createFolderTree } from "./folder-tree.js";
 /** @type {[page: string, icon: IconName, label: string][]} */
 const PAGES = [
   ["files", "home", "Home"],
+  ["photos", "photo", "Photos"],
   ["devices", "device", "Devices"],
   ["pins", "pin", "Offline"],
   ["backups", "archive", "Backups"],
@@ -22,7 +24,7 @@ const PAGES = [
   ["missing", "warning", "Missing"],
 ];
 /** The others describe the whole household. */
-const SCOPED_PAGES = ["files", "pins"];
+const SCOPED_PAGES = ["files", "photos", "pins"];
 const MIN_COUNT_INTERVAL_MILLIS = 1000;
 /** Counting visits every annotated file, so during a sync it gets only this share of the time. */
 const COUNT_DUTY_CYCLE = 0.1;
@@ -34,7 +36,8 @@ export function createSidebar() {
   const openCounts = new Map();
 
   function renderLinks() {
-    const { page: currentPage } = getRoute();
+    const route = getRoute();
+    const currentPage = route.parameters.get("rule") === PICTURES_RULE ? "photos" : route.page;
     const isCurrent = (/** @type {string} */ page) =>
       page === currentPage && (page !== "files" || getListedPath() === "/");
     updateChildren(
@@ -43,7 +46,11 @@ export function createSidebar() {
         ([page, icon, label]) =>
           createElement(
             "a",
-            { class: "nav-item", href: buildLink(page), "aria-current": isCurrent(page) && "page" },
+            {
+              class: "nav-item",
+              href: page === "photos" ? buildSearchLink(PICTURES_RULE) : buildLink(page),
+              "aria-current": isCurrent(page) && "page",
+            },
             createIcon(icon),
             createElement("span", { class: "grow" }, label),
             Boolean(openCounts.get(page)) &&

@@ -13,17 +13,18 @@ export function getPendingLabel() {
 /**
  * Shows `text` alone once the pending edits are delivered or in persistent storage.
  * @param {string} text
+ * @param {Child} [button] shown beside a confirmation
  */
-export async function confirmEdit(text) {
+export async function confirmEdit(text, button) {
   // A browser that denies storage has no queue.
   const readQueue = () => readEdits().catch(() => []);
   const pending =
     IS_PAIRED && !storageState.isPersistent && (await readQueue()).findLast(isPending);
-  if (!pending) return showToast(text);
+  if (!pending) return showToast(text, "success", button);
   if (!liveState.errorCode) await deliverEdits().catch(() => null); // The edit then stays pending.
   const edit = (await readQueue()).find(({ deliveryId }) => deliveryId === pending.deliveryId);
   if (edit?.error) showToast(`Not saved: ${edit.error}`, "error");
   else if (edit && isPending(edit))
-    showToast(`${text} only in this browser: at risk until it is delivered`, "warning");
-  else showToast(text);
+    showToast(`${text} only in this browser: at risk until it is delivered`, "warning", button);
+  else showToast(text, "success", button);
 }

@@ -36,6 +36,7 @@ const ICON_PATHS = {
   move: `${FOLDER}M8.5 13h7M13 10.5l2.5 2.5-2.5 2.5`,
   newFolder: `${FOLDER}M12 10.5v5M9.5 13h5`,
   next: "M9.5 6l6 6-6 6",
+  open: "M14 4h6v6M20 4l-9 9M18 14v4a2 2 0 0 1-2 2H6a2 2 0 0 1-2-2V8a2 2 0 0 1 2-2h4",
   other: SHEET,
   pause: "M9 5v14M15 5v14",
   pdf: TEXT_SHEET,

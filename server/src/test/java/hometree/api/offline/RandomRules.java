@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Rules that select parts of a {@link hometree.tree.RandomTree}. */
 final class RandomRules {
@@ -144,6 +146,35 @@ final class RandomRules {
           "\u02bc",
           "\u2019");
 
+  /** What people type in the search box. */
+  private static final List<String> WORDS =
+      List.of(
+          "photos",
+          "Video",
+          "documents",
+          "from",
+          "in",
+          "to",
+          "2019",
+          "2020",
+          "2019-12",
+          "2019-13",
+          "2019-12-31",
+          "dec",
+          "January",
+          "31st",
+          "30",
+          "alpha",
+          "alphas",
+          "b",
+          "café",
+          "img",
+          "d'ete",
+          "jpg",
+          "kind",
+          "size",
+          "without");
+
   final Random random;
 
   RandomRules(Random random) {
@@ -156,6 +187,12 @@ final class RandomRules {
     return random.nextInt(4) == 0
         ? rule + " OR (" + createConjunction(1) + ")"
         : rule + pick(MODIFIERS);
+  }
+
+  String createPlainWords() {
+    return Stream.generate(() -> pick(WORDS))
+        .limit(1 + random.nextInt(4))
+        .collect(Collectors.joining(" "));
   }
 
   /** Returns a supported rule, or one of its terms, with up to three insertions and deletions. */

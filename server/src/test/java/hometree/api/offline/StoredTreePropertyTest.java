@@ -105,6 +105,7 @@ class StoredTreePropertyTest {
         compareListings(page, view);
         compareSearch(page, view, pick(List.of("b", "CAFE", "img 2019", "ete", "alpha")));
         compareRules(page, view, isLarge ? 5 : 40);
+        compareSearchWords(page, view, isLarge ? 0 : 4);
         for (JsonNode id :
             folderIds.isEmpty()
                 ? List.<JsonNode>of()
@@ -245,6 +246,29 @@ class StoredTreePropertyTest {
         compareSearch(page, view, rule);
       }
     }
+  }
+
+  /**
+   * The search box turns words into a rule that both evaluate, and that loses no match of the
+   * words.
+   */
+  private void compareSearchWords(PageProcess page, TreeReader view, int searchCount)
+      throws IOException {
+    for (int index = 0; index < searchCount; index++) {
+      String text = rules.createPlainWords();
+      String rule = page.runCommand("interpret", Map.of("text", text)).path("rule").asText();
+      compareSearch(page, view, rule);
+      if (!rule.equals(text)) {
+        assertThat(listEveryMatch(view, rule))
+            .as(rule)
+            .containsAll(listEveryMatch(view, '"' + text.replace(" ", "\" \"") + '"'));
+      }
+    }
+  }
+
+  private static List<String> listEveryMatch(TreeReader view, String rule) {
+    PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, MAX_PAGE_SIZE);
+    return view.search(rule + " show:copies", request).entries().stream().map(Entry::id).toList();
   }
 
   private PageRequest createRequest(List<Entry> entries) {

@@ -9,6 +9,7 @@ const { StoredTree } = await loadModule("stored-tree");
 const { TreeView } = await loadModule("tree-view");
 const { readListingPage } = await loadModule("listing-page");
 const { UnsupportedRuleError } = await loadModule("rule-parser");
+const { interpretSearch } = await loadModule("../core/search-words");
 const { openNumbers, seekRows } = await loadModule("row-segment");
 
 const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
@@ -72,6 +73,7 @@ const commands = {
     const { locations, ...page } = await readListingPage(view, parent, contents, query);
     return { ...page, entries: await Promise.all(locations.map(describeEntry)) };
   },
+  interpret: ({ text }) => interpretSearch(text),
   async stat({ id, path }) {
     const location = await (id ? view.findId(id) : view.findPath(path));
     if (!location) return null;

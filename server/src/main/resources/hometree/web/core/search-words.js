@@ -1,0 +1,169 @@
+// Translates the plain words of the search box to a rule, so that a device and an offline phone both
+// evaluate an ordinary rule. The rule matches whatever the words match as a rule, and more.
+/** With more, the rule could exceed the terms that an offline phone evaluates. */
+const MAX_WORD_COUNT = 8;
+const PLAIN_WORD = /^[\p{L}\p{N}][\p{L}\p{M}\p{N}'’-]*$/u;
+const OPERATOR = /^(or|and|not)$/i;
+const YEAR = /^(19[5-9]\d|20\d\d)$/;
+const NUMERIC_DATE = /^(\d{4})-(\d\d?)(?:-(\d\d?))?$/;
+const DAY = /^(\d\d?)(?:st|nd|rd|th)?$/;
+const FILLER_WORDS = ["from", "in", "of", "on", "taken"];
+const PICTURE_KINDS = "photo,video";
+const KINDS_BY_WORD = new Map(
+  Object.entries({
+    photo: "photo",
+    picture: "photo",
+    video: "video",
+    document: "document",
+  }).flatMap(([word, kind]) =>
+    [word, `${word}s`].map((each) => /** @type {const} */ ([each, kind])),
+  ),
+);
+
+/** Lists every photo and video. */
+export const PICTURES_RULE = `kind:${PICTURE_KINDS}`;
+
+/**
+ * @typedef {object} Search
+ * @property {string} rule what to evaluate
+ * @property {string} folderRule what to save: `rule` without the terms that only a search uses
+ * @property {string[]} words those that are searched as text; empty if the text is a rule
+ * @property {string} [addition] what `rule` finds besides `words`, such as "photos taken in 2016"
+ * @property {boolean} isTimeline whether it asks for photos or videos
+ */
+
+/**
+ * @param {string} text
+ * @returns {Search}
+ */
+export function interpretSearch(text) {
+  const words = text.trim().split(/,?\s+/);
+  const isPlain = words.every((word) => PLAIN_WORD.test(word) && !OPERATOR.test(word));
+  const isTimeline = text.trim() === PICTURES_RULE;
+  const literal = { rule: text, folderRule: text, words: isPlain ? words : [], isTimeline };
+  if (!isPlain || words.length > MAX_WORD_COUNT) return literal;
+  const lowerCase = words.map((word) => word.toLowerCase());
+  const date = findDate(lowerCase);
+  const kindIndex = lowerCase.findIndex((word) => KINDS_BY_WORD.has(word));
+  if (!date && kindIndex < 0) {
+    const rule = words.length > 1 ? words.map(buildWordTerm).join(" ") : text;
+    return { ...literal, rule, folderRule: rule };
+  }
+  const isInterpreted = (/** @type {number} */ index) =>
+    index === kindIndex ||
+    FILLER_WORDS.includes(lowerCase[index] ?? "") ||
+    (date !== null && index >= date.start && index < date.end);
+  const kinds = KINDS_BY_WORD.get(lowerCase[kindIndex] ?? "") ?? PICTURE_KINDS;
+  const asText = words.filter((_, index) => isInterpreted(index)).map((word) => `"${word}"`);
+  const asTerms = date ? `kind:${kinds} taken:${date.text}` : `kind:${kinds}`;
+  const otherTerms = words.filter((_, index) => !isInterpreted(index)).map(buildWordTerm);
+  const folderRule = [...otherTerms, `(${asText.join(" ")} OR ${asTerms})`].join(" ");
+  const subject = `${kinds.replace(",", "s and ")}s`;
+  return {
+    rule: `${folderRule} show:directories`,
+    folderRule,
+    words,
+    addition: date ? `${subject} from ${formatPeriod(date.text)}` : subject,
+    // "taxes 2016" is as likely to mean a document.
+    isTimeline: kinds !== "document" && (kindIndex >= 0 || otherTerms.length === 0),
+  };
+}
+
+/**
+ * Formats a year, month or day in the browser's language.
+ * @param {string} period such as 2016, 2016-07 or 2016-07-14
+ */
+export function formatPeriod(period) {
+  const [, month, day] = period.split("-");
+  return new Date(period).toLocaleDateString(undefined, {
+    timeZone: "UTC",
+    year: "numeric",
+    month: month ? "long" : undefined,
+    day: day ? "numeric" : undefined,
+  });
+}
+
+/**
+ * A directory above a file must have the whole word, so its plural or singular is searched too.
+ * @param {string} word
+ */
+function buildWordTerm(word) {
+  const other = findOtherNumber(word.toLowerCase());
+  return other ? `("${word}" OR "${other}")` : `"${word}"`;
+}
+
+/**
+ * Returns the English plural of `word`, or its singular unless that is a part of many other words.
+ * @param {string} word in lower case
+ */
+function findOtherNumber(word) {
+  if (!/^[a-z]{3,}$/.test(word)) return null;
+  if (/(ss|x|ch|sh)$/.test(word)) return `${word}es`;
+  if (!word.endsWith("s")) return word.replace(/([^aeiou])y$/, "$1ie") + "s";
+  const singular = word.replace(/ies$/, "y").replace(/(?<=ss|x|ch|sh)es$|s$/, "");
+  return singular.length > 4 ? singular : null;
+}
+
+/**
+ * Finds the first date, as the range [start, end) of `words` and as a value of `taken:`.
+ * @param {string[]} words in lower case
+ */
+function findDate(words) {
+  for (let start = 0; start < words.length; start++) {
+    for (let end = Math.min(words.length, start + 3); end > start; end--) {
+      const text = parseDate(words.slice(start, end));
+      if (text) return { start, end, text };
+    }
+  }
+  return null;
+}
+
+/**
+ * Returns null unless all of `words` are one date that has a year.
+ * @param {string[]} words
+ */
+function parseDate(words) {
+  const numeric = NUMERIC_DATE.exec(words.join(" "));
+  if (numeric) return buildDate(numeric[1], numeric[2], numeric[3]);
+  if (words.length === 1) return buildDate(words[0]);
+  const year = words.find((word) => YEAR.test(word));
+  const month = year && words.map(findMonthNumber).find(Boolean);
+  const day = words.map((word) => DAY.exec(word)?.[1]).find(Boolean);
+  return month && words.length === (day ? 3 : 2) ? buildDate(year, month, day) : null;
+}
+
+/**
+ * Returns null if there is no such date.
+ * @param {string} [year]
+ * @param {string} [month]
+ * @param {string} [day]
+ */
+function buildDate(year = "", month, day) {
+  if (!YEAR.test(year)) return null;
+  const text = [year, month, day].flatMap((part) => part?.padStart(2, "0") ?? []).join("-");
+  const date = new Date(Date.UTC(Number(year), Number(month ?? 1) - 1, Number(day ?? 1)));
+  return date.toISOString().startsWith(text) ? text : null;
+}
+
+/** @type {Map<string, string> | undefined} */
+let monthNumbersByName;
+
+/** @param {string} word a month's name in English or in the browser's language, in lower case */
+function findMonthNumber(word) {
+  if (!monthNumbersByName) {
+    monthNumbersByName = new Map([["sept", "9"]]);
+    for (const locale of [undefined, "en"]) {
+      for (const month of /** @type {const} */ (["short", "long"])) {
+        const format = new Intl.DateTimeFormat(locale, { month, calendar: "gregory" });
+        for (let index = 0; index < 12; index++) {
+          const name = format
+            .format(new Date(2000, index, 15))
+            .toLowerCase()
+            .replace(".", "");
+          if (!DAY.test(name)) monthNumbersByName.set(name, String(index + 1));
+        }
+      }
+    }
+  }
+  return monthNumbersByName.get(word);
+}
