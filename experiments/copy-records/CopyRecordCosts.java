@@ -16,7 +16,7 @@ import hometree.index.PageAllocator;
 import hometree.index.ReplicaSnapshot;
 import hometree.store.log.ChunkEncoder;
 import hometree.store.log.StreamTable;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyCandidates;
 import java.nio.ByteBuffer;

@@ -5,7 +5,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
 import hometree.model.RecordKey;
 import hometree.replica.Replica;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyCandidates;
 import hometree.tree.copies.Fingerprint;

@@ -136,7 +136,8 @@ IDENTITY_FAULTS = {
     "compact-without-verifying": create_test_fault(
         "replica/Replica.java", "compaction.verifySource(checkCancelled);", "", "IndexDamageTest"),
     "read-without-scrubbing": Fault(
-        "tree/Tree.java", "replica.recordRead(); return index.getView();", "return index.getView();", SIMULATE_FILES),
+        "tree/service/Tree.java", "replica.recordRead(); return index.getView();",
+        "return index.getView();", SIMULATE_FILES),
     "exit-on-damaged-index": Fault(
         "replica/Compactor.java", "isDamaged()) { rebuildIndex();", "isDamaged()) { throw new IllegalStateException();",
         SIMULATE_FILES),
@@ -151,7 +152,7 @@ REFUSAL_FAULTS = {
     "admit-other-household": create_test_fault(
         "transport/Acceptor.java", "return hello.household().equals(household)", "return true", "TransportTest"),
     "admit-other-version": create_test_fault(
-        "transport/Hello.java", "version != Transport.PROTOCOL_VERSION", "version < 0", "TransportTest"),
+        "transport/membership/Hello.java", "version != PROTOCOL_VERSION", "version < 0", "TransportTest"),
     "reuse-invitation": create_test_fault(
         "node/InvitationService.java", "grant.usedBy() != null &&", "false &&", "EnrolmentTest"),
     "ignore-invitation-expiry": create_test_fault(

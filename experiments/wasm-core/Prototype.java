@@ -8,7 +8,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.tree.Entry;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
-import hometree.tree.TreeIndex;
+import hometree.tree.service.TreeIndex;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -98,8 +98,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void scanPackagesHaveNoCycle() {
-    slices().matching("hometree.scan.(*)").should().beFreeOfCycles().check(PRODUCT);
+  void packagesOfALayerHaveNoCycle() {
+    for (String layer : List.of("tree", "scan", "transport")) {
+      slices().matching("hometree.(" + layer + "..)").should().beFreeOfCycles().check(PRODUCT);
+    }
   }
 
   @Test

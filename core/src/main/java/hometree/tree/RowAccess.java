@@ -11,7 +11,6 @@ import hometree.tree.listing.TreeState;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.rule.Rule;
 import hometree.tree.structure.DiskLayout;
-import hometree.tree.view.EntryFactory;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;

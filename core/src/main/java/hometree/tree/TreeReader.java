@@ -3,7 +3,6 @@ package hometree.tree;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.tree.identity.ContentBinding;
-import hometree.tree.records.RecordSource;
 import java.time.YearMonth;
 import java.util.Iterator;
 import java.util.List;

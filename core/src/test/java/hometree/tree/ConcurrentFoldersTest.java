@@ -18,6 +18,7 @@ import hometree.replica.Transaction;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Batch;
 import hometree.tree.identity.Side;
+import hometree.tree.service.Tree;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -12,6 +12,7 @@ import hometree.model.RecordKey;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.report.DiskUsage;
 import hometree.tree.report.DiskUsage.Total;
+import hometree.tree.service.TreeIndex;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;

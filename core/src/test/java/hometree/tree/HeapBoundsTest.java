@@ -11,6 +11,7 @@ import hometree.model.RecordType;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.page.CursorStore;
 import hometree.tree.page.RowListSource;
+import hometree.tree.service.TreeIndex;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -8,6 +8,7 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.tree.service.TreeIndex;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;

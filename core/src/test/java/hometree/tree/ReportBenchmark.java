@@ -5,6 +5,7 @@ import hometree.tree.report.Copies;
 import hometree.tree.report.DiskUsage;
 import hometree.tree.report.Duplicates;
 import hometree.tree.rule.RuleBenchmark;
+import hometree.tree.service.TreeIndex;
 import java.time.InstantSource;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongSupplier;

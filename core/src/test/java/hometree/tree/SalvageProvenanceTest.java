@@ -9,6 +9,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.tree.ConcurrentFoldersTest.Device;
+import hometree.tree.service.Tree;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;

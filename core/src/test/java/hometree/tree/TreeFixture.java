@@ -20,6 +20,7 @@ import hometree.replica.Replica;
 import hometree.store.MemoryKeyValueStore;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Edges;
+import hometree.tree.service.Tree;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

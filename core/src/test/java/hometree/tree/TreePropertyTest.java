@@ -10,6 +10,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.tree.column.Names;
 import hometree.tree.name.EntryNames;
+import hometree.tree.service.TreeIndex;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;

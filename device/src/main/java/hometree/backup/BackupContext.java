@@ -5,7 +5,7 @@ import hometree.managed.ManagedDirectory;
 import hometree.model.Id;
 import hometree.replica.Replica;
 import hometree.runtime.Scheduler;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import java.time.InstantSource;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;

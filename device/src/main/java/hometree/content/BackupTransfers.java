@@ -12,7 +12,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.replica.Replica;
-import hometree.scan.LocalFiles;
+import hometree.scan.read.LocalFiles;
 
 /** The transfers into and out of backups. They bypass the cache. Thread-safe. */
 public final class BackupTransfers {

@@ -11,7 +11,7 @@ import hometree.model.Id;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.replica.Replica;
-import hometree.scan.LocalFiles;
+import hometree.scan.read.LocalFiles;
 import hometree.tree.column.Digests;
 import java.util.Arrays;
 import java.util.List;

@@ -14,7 +14,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.runtime.DiskQueue;
-import hometree.scan.LocalFiles;
+import hometree.scan.read.LocalFiles;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

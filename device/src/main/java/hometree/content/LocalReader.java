@@ -5,7 +5,7 @@ import hometree.content.cache.ContentKey;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.runtime.SystemTaskRunner;
-import hometree.scan.LocalFiles;
+import hometree.scan.read.LocalFiles;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package hometree.content;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
-import hometree.scan.ScanProgress;
+import hometree.scan.status.ScanProgress;
 import java.util.List;
 
 /**

@@ -5,6 +5,7 @@ import hometree.model.Id;
 import hometree.replica.Replica;
 import hometree.scan.diff.IdentityLookup;
 import hometree.scan.diff.ScanContext;
+import hometree.scan.disk.ScanEnvironment;
 import hometree.scan.identity.AttachedDisks;
 import hometree.scan.identity.IdentityMatcher;
 import hometree.scan.read.ScannedDisks;

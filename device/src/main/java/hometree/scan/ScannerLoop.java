@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import hometree.scan.disk.ScanEnvironment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;

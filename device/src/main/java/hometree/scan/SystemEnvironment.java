@@ -2,8 +2,10 @@ package hometree.scan;
 
 import hometree.replica.Futures;
 import hometree.runtime.ResourceBudget;
+import hometree.runtime.Scheduler;
 import hometree.runtime.TaskGroup;
 import hometree.runtime.WorkClass;
+import hometree.scan.disk.ScanEnvironment;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;

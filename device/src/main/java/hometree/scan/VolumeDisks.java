@@ -4,6 +4,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.runtime.DiskQueue;
 import hometree.scan.disk.MonitoredFileSystem;
+import hometree.scan.disk.ScanEnvironment;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;

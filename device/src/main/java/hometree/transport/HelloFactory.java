@@ -1,7 +1,9 @@
 package hometree.transport;
 
 import hometree.model.DeviceId;
+import hometree.transport.address.Address;
 import hometree.transport.membership.AdmissionChain;
+import hometree.transport.membership.Hello;
 import java.security.SecureRandom;
 import java.util.List;
 

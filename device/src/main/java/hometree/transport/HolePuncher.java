@@ -1,6 +1,7 @@
 package hometree.transport;
 
 import hometree.model.DeviceId;
+import hometree.transport.address.Address;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
 import hometree.transport.discovery.LocalHosts;

@@ -1,8 +1,10 @@
 package hometree.transport;
 
 import hometree.model.DeviceId;
+import hometree.transport.address.Address;
 import hometree.transport.channel.Connection;
 import hometree.transport.discovery.LocalHosts;
+import hometree.transport.membership.Hello;
 import hometree.transport.membership.PeerDirectory;
 import java.io.IOException;
 import java.time.Duration;

@@ -2,7 +2,10 @@ package hometree.transport;
 
 import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
+import hometree.transport.address.Address;
 import hometree.transport.channel.Connection;
+import hometree.transport.dial.Dialer;
+import hometree.transport.membership.Hello;
 import hometree.transport.membership.PeerDirectory;
 import java.io.IOException;
 import java.time.Duration;

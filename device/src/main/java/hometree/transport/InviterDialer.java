@@ -6,6 +6,8 @@ import hometree.transport.channel.ConnectionRace;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
 import hometree.transport.channel.TunnelSocket;
+import hometree.transport.dial.Dialer;
+import hometree.transport.membership.Hello;
 import hometree.transport.membership.Invitation;
 import hometree.transport.relay.Registration;
 import hometree.transport.relay.RelayUrl;

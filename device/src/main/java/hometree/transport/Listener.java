@@ -2,6 +2,7 @@ package hometree.transport;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.transport.address.Address;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.discovery.LocalHosts;
 import hometree.transport.discovery.Prober;

@@ -2,6 +2,7 @@ package hometree.transport;
 
 import hometree.model.DeviceId;
 import hometree.runtime.SystemTaskRunner;
+import hometree.transport.address.Address;
 import hometree.transport.channel.Link;
 import hometree.transport.discovery.Discovery;
 import hometree.transport.discovery.LocalHosts;

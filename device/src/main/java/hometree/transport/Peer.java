@@ -6,6 +6,8 @@ import hometree.transport.channel.Connection;
 import hometree.transport.channel.Link;
 import hometree.transport.channel.Traffic;
 import hometree.transport.membership.PeerDirectory;
+import hometree.transport.membership.Refusal;
+import hometree.transport.membership.RefusedException;
 import hometree.transport.route.Route;
 import hometree.transport.route.RouteMessage;
 import java.io.IOException;

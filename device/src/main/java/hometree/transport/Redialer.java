@@ -2,6 +2,9 @@ package hometree.transport;
 
 import hometree.runtime.TaskGroup;
 import hometree.runtime.TaskRunner;
+import hometree.transport.address.Address;
+import hometree.transport.dial.Dialer;
+import hometree.transport.membership.RefusedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,11 +1,14 @@
 package hometree.transport;
 
 import hometree.model.DeviceId;
+import hometree.transport.address.Address;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.ConnectionRace;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
 import hometree.transport.channel.TunnelSocket;
+import hometree.transport.dial.Dialer;
+import hometree.transport.membership.Hello;
 import hometree.transport.membership.PeerDirectory;
 import hometree.transport.relay.RelayPool;
 import hometree.transport.route.Route;

@@ -8,9 +8,11 @@ import hometree.runtime.Scheduler;
 import hometree.runtime.TaskGroup;
 import hometree.store.KeyValueStore;
 import hometree.sync.peer.PeerChannel;
+import hometree.transport.address.Address;
 import hometree.transport.discovery.Discovery;
 import hometree.transport.mapping.PortMapping;
 import hometree.transport.membership.AdmissionChain;
+import hometree.transport.membership.Hello;
 import hometree.transport.membership.Invitation;
 import hometree.transport.membership.Membership;
 import hometree.transport.membership.PeerDirectory;
@@ -33,8 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a link to every reachable member and opens content connections. Thread-safe. */
 public final class Transport implements ContentPeers, AutoCloseable {
-  /** Devices with different values refuse each other. */
-  public static final int PROTOCOL_VERSION = 7;
+  public static final int PROTOCOL_VERSION = Hello.PROTOCOL_VERSION;
 
   private final TaskGroup threads = TaskGroup.ofBlockingTasks("transport");
   private final DeviceId localDevice;

@@ -1,5 +1,6 @@
 package hometree.transport;
 
+import hometree.transport.address.Address;
 import java.util.List;
 
 /**

@@ -18,7 +18,7 @@ import hometree.sync.PeerSession;
 import hometree.sync.SyncEngine;
 import hometree.sync.peer.PeerLink;
 import hometree.testing.Waiting;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

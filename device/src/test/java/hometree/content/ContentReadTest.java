@@ -16,7 +16,7 @@ import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.scan.ScanProgress;
+import hometree.scan.status.ScanProgress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;

@@ -7,7 +7,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Sha256;
-import hometree.scan.LocalFiles.Storage;
+import hometree.scan.read.LocalFiles.Storage;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
 import org.junit.jupiter.api.Test;

@@ -6,6 +6,7 @@ import hometree.model.VersionVector;
 import hometree.replica.Bundle;
 import hometree.replica.Futures;
 import hometree.replica.Replica;
+import hometree.scan.volume.DriveBundles;
 import hometree.store.log.Batch;
 import hometree.sync.SyncEngine;
 import hometree.testing.Waiting;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.DeviceId;
 import hometree.model.HometreeException;
+import hometree.transport.address.Address;
 import hometree.transport.membership.Invitation;
 import hometree.transport.relay.RelayMessage;
 import hometree.transport.relay.RelayToken;

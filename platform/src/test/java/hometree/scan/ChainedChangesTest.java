@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.scan.read.LocalFiles;
 import hometree.store.KeyValueStore;
 import hometree.testing.Waiting;
 import hometree.tree.identity.AnnotationWriter;

@@ -4,8 +4,8 @@ import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.index.RecordTable;
-import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.status.VolumeStatus.State;
 import hometree.sync.TestNetwork.RecordingAllocator;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
 import hometree.model.Revision;
-import hometree.scan.VolumeStatus.IgnoredEntries;
-import hometree.scan.ignore.IgnoreOptions;
-import hometree.scan.ignore.IgnoreReason;
+import hometree.scan.status.IgnoreOptions;
+import hometree.scan.status.IgnoreReason;
+import hometree.scan.status.VolumeStatus;
+import hometree.scan.status.VolumeStatus.IgnoredEntries;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

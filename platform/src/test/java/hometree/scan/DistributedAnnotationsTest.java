@@ -6,7 +6,7 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
-import hometree.scan.ignore.IgnoreOptions;
+import hometree.scan.status.IgnoreOptions;
 import hometree.scan.volume.Attachment;
 import java.time.Duration;
 import java.util.List;

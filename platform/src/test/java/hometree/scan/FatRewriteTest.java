@@ -7,6 +7,7 @@ import hometree.model.ErrorCode;
 import hometree.model.Revision;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.read.LocalFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

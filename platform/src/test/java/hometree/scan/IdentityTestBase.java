@@ -16,7 +16,7 @@ import hometree.scan.record.Records;
 import hometree.scan.volume.VolumeRegistrar;
 import hometree.store.KeyValueStore;
 import hometree.tree.MissingQuery;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;

@@ -13,6 +13,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.platform.disk.TestFileSystems;
+import hometree.scan.read.LocalFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

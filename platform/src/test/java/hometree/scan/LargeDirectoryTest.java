@@ -15,7 +15,7 @@ import hometree.tree.Entry;
 import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;

@@ -8,6 +8,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.platform.disk.TestFileSystems;
 import hometree.scan.commit.EditBatch;
+import hometree.scan.read.LocalFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

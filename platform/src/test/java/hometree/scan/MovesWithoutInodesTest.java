@@ -3,6 +3,7 @@ package hometree.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
+import hometree.scan.status.VolumeStatus;
 import hometree.testing.Waiting;
 import java.io.IOException;
 import java.nio.file.Path;

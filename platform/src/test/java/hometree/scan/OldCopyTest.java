@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
 import hometree.model.Id;
-import hometree.scan.VolumeStatus.Problem;
-import hometree.scan.VolumeStatus.State;
+import hometree.scan.status.VolumeStatus;
+import hometree.scan.status.VolumeStatus.Problem;
+import hometree.scan.status.VolumeStatus.State;
 import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Revision;
 import hometree.platform.disk.NioFileSystem;
-import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.read.LocalFiles;
+import hometree.scan.status.VolumeStatus;
+import hometree.scan.status.VolumeStatus.State;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.tree.Tree;
 import hometree.tree.TreeView;
 import hometree.tree.report.Copies;
+import hometree.tree.service.Tree;
 import org.junit.jupiter.api.Test;
 
 /** A container indexes an overlay, and its host indexes the upper directory. */

@@ -3,8 +3,8 @@ package hometree.scan;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.scan.VolumeStatus.Problem;
 import hometree.scan.disk.VolumeMount.Kind;
+import hometree.scan.status.VolumeStatus.Problem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;

@@ -3,9 +3,9 @@ package hometree.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.scan.disk.FileStatus;
-import hometree.tree.Tree;
 import hometree.tree.TreeView;
 import hometree.tree.report.Copies;
+import hometree.tree.service.Tree;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

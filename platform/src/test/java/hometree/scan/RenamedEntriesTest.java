@@ -3,6 +3,7 @@ package hometree.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
+import hometree.scan.status.VolumeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

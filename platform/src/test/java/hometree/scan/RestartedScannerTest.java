@@ -2,7 +2,7 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.scan.VolumeStatus.State;
+import hometree.scan.status.VolumeStatus.State;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Fields;
 import hometree.model.RecordKey;
+import hometree.scan.status.VolumeStatus;
 import hometree.store.KeyValueStore;
 import hometree.testing.Waiting;
 import org.junit.jupiter.api.Test;

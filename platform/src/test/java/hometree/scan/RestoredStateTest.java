@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
 import hometree.model.Revision;
-import hometree.scan.VolumeStatus.State;
+import hometree.scan.status.VolumeStatus.State;
 import hometree.store.KeyValueStore;
 import hometree.tree.identity.Edges;
 import java.time.Duration;

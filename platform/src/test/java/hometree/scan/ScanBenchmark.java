@@ -7,6 +7,7 @@ import hometree.platform.disk.TestFileSystems;
 import hometree.platform.rocksdb.RocksKeyValueStore;
 import hometree.replica.Environment;
 import hometree.replica.Replica;
+import hometree.scan.volume.DriveBundles;
 import hometree.store.KeyValueStore;
 import java.io.IOException;
 import java.nio.file.Files;

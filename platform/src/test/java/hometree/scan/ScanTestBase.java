@@ -8,6 +8,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.runtime.DiskQueue;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.status.VolumeStatus;
 import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.ScanPosition;
 import hometree.store.KeyValueStore;

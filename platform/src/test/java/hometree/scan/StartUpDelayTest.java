@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.ErrorCode;
 import hometree.platform.Platform;
 import hometree.runtime.Scheduler;
+import hometree.scan.volume.DriveBundles;
 import hometree.testing.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;

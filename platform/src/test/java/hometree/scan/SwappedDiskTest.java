@@ -3,8 +3,9 @@ package hometree.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Revision;
-import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.status.VolumeStatus;
+import hometree.scan.status.VolumeStatus.State;
 import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.model.RecordKey;
-import hometree.tree.Tree;
 import hometree.tree.TreeView;
 import hometree.tree.report.Copies;
+import hometree.tree.service.Tree;
 import org.junit.jupiter.api.Test;
 
 /** A renamed file that was sampled only because another one has its size and kind. */

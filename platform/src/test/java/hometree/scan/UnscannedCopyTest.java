@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.scan.compare.CopyComparer;
-import hometree.tree.Tree;
 import hometree.tree.TreeView;
 import hometree.tree.report.Copies;
+import hometree.tree.service.Tree;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;

@@ -8,6 +8,7 @@ import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.scan.status.VolumeStatus;
 import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
 import java.nio.file.Files;

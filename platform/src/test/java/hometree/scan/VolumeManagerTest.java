@@ -13,6 +13,7 @@ import hometree.platform.Platform;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.status.VolumeStatus;
 import hometree.scan.volume.Attachment;
 import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;

@@ -9,6 +9,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.platform.disk.TestFileSystems;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.status.VolumeStatus;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;

@@ -50,7 +50,7 @@ import hometree.model.HometreeException;
 import hometree.node.Node;
 import hometree.node.StateDirectory;
 import hometree.runtime.SystemTaskRunner;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.webdav.WebDavEndpoints;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

@@ -15,7 +15,7 @@ import hometree.http.Query;
 import hometree.http.Route;
 import hometree.http.RouteTable;
 import hometree.model.HometreeException;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -7,9 +7,9 @@ import hometree.runtime.DiskQueue;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
-import hometree.scan.LocalFiles;
 import hometree.scan.compare.CopyComparer;
-import hometree.tree.Tree;
+import hometree.scan.read.LocalFiles;
+import hometree.tree.service.Tree;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 

@@ -10,7 +10,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Member;
 import hometree.model.Presence;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Membership;
 import hometree.transport.membership.MembershipLog;

@@ -33,7 +33,7 @@ import hometree.transport.Transport;
 import hometree.transport.TransportOptions;
 import hometree.transport.tls.DeviceKey;
 import hometree.transport.tls.Tls;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

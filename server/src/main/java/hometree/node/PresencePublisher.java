@@ -10,7 +10,7 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.replica.Transaction;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -2,7 +2,7 @@ package hometree.relay;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;

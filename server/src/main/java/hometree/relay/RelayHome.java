@@ -10,7 +10,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.platform.Platform;
 import hometree.store.DirectorySync;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.transport.relay.RelayToken;
 import hometree.transport.relay.RelayUrl;
 import hometree.transport.tls.DeviceKey;

@@ -2,7 +2,7 @@ package hometree.relay;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.transport.relay.RelayMessage;
 import hometree.transport.relay.Ticket;
 import hometree.transport.tls.Tls;

@@ -16,7 +16,7 @@ import hometree.model.RecordKey;
 import hometree.model.VersionVector;
 import hometree.node.Node;
 import hometree.node.SessionGate;
-import hometree.scan.ignore.IgnoreOptions;
+import hometree.scan.status.IgnoreOptions;
 import hometree.store.DirectoryTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;

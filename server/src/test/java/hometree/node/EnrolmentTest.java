@@ -18,7 +18,7 @@ import hometree.model.RecordKey;
 import hometree.platform.rocksdb.RocksKeyValueStore;
 import hometree.store.KeyValueStore;
 import hometree.sync.SyncEngine;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.transport.membership.Invitation;
 import java.io.IOException;
 import java.nio.file.Files;

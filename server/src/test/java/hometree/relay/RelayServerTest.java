@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
-import hometree.transport.Address;
-import hometree.transport.Dialer;
+import hometree.transport.address.Address;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
+import hometree.transport.dial.Dialer;
 import hometree.transport.relay.Registration;
 import hometree.transport.relay.RelayMessage;
 import hometree.transport.relay.RelayToken;

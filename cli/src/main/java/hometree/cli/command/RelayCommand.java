@@ -12,7 +12,7 @@ import hometree.relay.MetricsServer;
 import hometree.relay.RelayHome;
 import hometree.relay.RelayLimits;
 import hometree.relay.RelayServer;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -25,7 +25,6 @@ import hometree.tree.identity.ContentBinding;
 import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Side;
 import hometree.tree.listing.TreeState;
-import hometree.tree.structure.DeletionDependencies;
 import hometree.tree.structure.FolderTree;
 import hometree.tree.view.DeletedFolders;
 import hometree.tree.view.Identities;

@@ -91,7 +91,13 @@ public final class TreeState {
     copyIndex = old == null ? new CopyIndex(table, columns.getExecutor()) : old.copyIndex;
 
     clutterIndex = old == null ? new ClutterIndex() : old.clutterIndex;
-    Changes changes = new Changes(old, snapshot, columns);
+    Changes changes =
+        new Changes(
+            old == null
+                ? null
+                : new Changes.Previous(old.snapshot, old.layout, old.folders, old.annotations),
+            snapshot,
+            columns);
     layout = DiskLayout.derive(old == null ? null : old.layout, snapshot, changes);
     namespace =
         old != null && old.household == household

@@ -9,7 +9,6 @@ import hometree.model.RecordType;
 import hometree.tree.column.RowColumns;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
-import hometree.tree.listing.TreeState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -18,6 +17,13 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The records whose new rows can change the structure of the tree, collected in one pass. */
 public final class Changes {
+  /** What was derived from the earlier snapshot. */
+  public record Previous(
+      ReplicaSnapshot snapshot,
+      DiskLayout layout,
+      FolderTree folders,
+      AnnotationIndex annotations) {}
+
   /** Records that may have become, or ceased to be, invalid parents of live entries. */
   final IntSet parentCandidates = new IntOpenHashSet();
 
@@ -41,15 +47,15 @@ public final class Changes {
 
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
-  private final @Nullable TreeState old;
+  private final @Nullable Previous old;
   private int lastParent = NONE;
 
   /** Classifies the rows that {@code snapshot} has beyond {@code old}, or all of them for null. */
-  public Changes(@Nullable TreeState old, ReplicaSnapshot snapshot, RowColumns columns) {
+  public Changes(@Nullable Previous old, ReplicaSnapshot snapshot, RowColumns columns) {
     this.old = old;
     this.snapshot = snapshot;
     this.table = snapshot.getTable();
-    int firstRow = old == null ? classifyDerivedRows(columns) : old.getRowCount();
+    int firstRow = old == null ? classifyDerivedRows(columns) : old.snapshot().getRowCount();
     for (int row = firstRow; row < snapshot.getRowCount(); row++) {
       classifyRow(row);
     }
@@ -102,7 +108,7 @@ public final class Changes {
             || (field.startsWith(Fields.DELIVERY_PREFIX) && table.hasLosers(row))
             || field.startsWith(Fields.SUPERSEDED_PREFIX))) {
       // Provenance can put an earlier link, into any folder, under that folder's deletion.
-      folderRecords.or(old.folders.records);
+      folderRecords.or(old.folders().records);
       // It can also put a value under a salvaged marker.
       snapshot.forEachProperty(table.getParentRecord(row), this::classifyIfConcurrent);
     }
@@ -137,14 +143,14 @@ public final class Changes {
       if (previous == NONE && parent >= record) {
         cycleCandidates.add(record);
       }
-      if (table.isDeleted(row) || (old != null && old.layout.isInvalidParent(record))) {
+      if (table.isDeleted(row) || (old != null && old.layout().isInvalidParent(record))) {
         parentCandidates.add(record);
       }
     } else if (type == RecordType.FOLDER) {
       folderRecords.add(record);
       if (old != null && snapshot.findPropertyRow(record, Fields.CREATING_QUEUE) != NONE) {
         // The status of its duplicates depends on it.
-        folderRecords.or(old.folders.records);
+        folderRecords.or(old.folders().records);
       }
     } else if (type == RecordType.VOLUME) {
       hasDeletedVolume |= table.isDeleted(row);
@@ -173,11 +179,11 @@ public final class Changes {
     if (old == null) {
       return;
     }
-    if (old.layout.hasInvalidParents()
-        && old.layout.isInvalidParent(table.getParentRecord(previous))) {
+    if (old.layout().hasInvalidParents()
+        && old.layout().isInvalidParent(table.getParentRecord(previous))) {
       parentCandidates.add(table.getParentRecord(previous));
     }
-    if (old.annotations.getCandidates(Fields.DISPLAY_NAME).contains(record)) {
+    if (old.annotations().getCandidates(Fields.DISPLAY_NAME).contains(record)) {
       renamedRecords.add(record);
     }
   }

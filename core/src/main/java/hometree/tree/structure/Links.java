@@ -74,7 +74,7 @@ public final class Links {
   }
 
   /** Returns the rows of the removed link properties into {@code folders}. */
-  IntStream streamRemovalRows(RecordTable table, Set<Id> folders) {
+  public IntStream streamRemovalRows(RecordTable table, Set<Id> folders) {
     Set<String> fields =
         folders.stream().map(folder -> Fields.LINK_PREFIX + folder).collect(Collectors.toSet());
     return removalRows.stream()

@@ -108,7 +108,7 @@ public final class StoredFolders {
    * Returns {@code roots} and the descendants that are reached through children that {@code
    * childTest} accepts.
    */
-  RoaringBitmap collectSubtrees(RoaringBitmap roots, IntPredicate childTest) {
+  public RoaringBitmap collectSubtrees(RoaringBitmap roots, IntPredicate childTest) {
     RoaringBitmap subtrees = roots.clone();
     for (boolean hasGrown = true; hasGrown; ) {
       hasGrown = false;

@@ -5,6 +5,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
+import hometree.tree.EntryFactory;
 import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;

@@ -3,6 +3,7 @@ package hometree.tree.view;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.tree.Entry;
+import hometree.tree.EntryFactory;
 import hometree.tree.PageRequest;
 import hometree.tree.column.Names;
 import hometree.tree.column.NaturalKey;

@@ -5,6 +5,7 @@ import static hometree.index.RecordTable.NONE;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.tree.EntryFactory;
 import hometree.tree.column.Names;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;

@@ -7,10 +7,12 @@ import hometree.tree.Conflict;
 import hometree.tree.DeletedFolder;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
+import hometree.tree.EntryFactory;
 import hometree.tree.MissingEntry;
 import hometree.tree.MissingQuery;
 import hometree.tree.Page;
 import hometree.tree.PageRequest;
+import hometree.tree.RecordSource;
 import hometree.tree.RowAccess;
 import hometree.tree.RuleSummary;
 import hometree.tree.TreeView;
@@ -29,7 +31,6 @@ import hometree.tree.name.TreePaths;
 import hometree.tree.page.CursorStore;
 import hometree.tree.page.CursorStores;
 import hometree.tree.page.PageSource;
-import hometree.tree.records.RecordSource;
 import hometree.tree.rule.Dependency;
 import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.Rule;
@@ -202,7 +203,7 @@ public final class SnapshotView extends AbstractView implements TreeView {
 
   @Override
   public ComponentDetails describeComponent(Id id) {
-    return ComponentDetails.describeEntry(state, id);
+    return Components.describeEntry(state, id);
   }
 
   private <T> Page<T> readListPage(

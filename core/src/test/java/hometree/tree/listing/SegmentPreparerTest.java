@@ -7,8 +7,8 @@ import hometree.sync.TestNetwork;
 import hometree.sync.TestNetwork.Device;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
-import hometree.tree.Tree;
-import hometree.tree.TreeIndex;
+import hometree.tree.service.Tree;
+import hometree.tree.service.TreeIndex;
 import java.time.InstantSource;
 import org.junit.jupiter.api.Test;
 

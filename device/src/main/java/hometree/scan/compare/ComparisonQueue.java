@@ -8,7 +8,7 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
-import hometree.scan.LocalFiles;
+import hometree.scan.read.LocalFiles;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyCandidates;
 import hometree.tree.copies.Fingerprint;

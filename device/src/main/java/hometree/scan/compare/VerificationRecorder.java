@@ -7,7 +7,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.replica.Replica;
-import hometree.scan.LocalFiles;
+import hometree.scan.read.LocalFiles;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
 import java.nio.ByteBuffer;

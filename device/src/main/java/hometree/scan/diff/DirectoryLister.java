@@ -2,16 +2,16 @@ package hometree.scan.diff;
 
 import static java.util.Objects.requireNonNull;
 
-import hometree.scan.ScanEnvironment;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.ScanEnvironment;
 import hometree.scan.disk.UnreadableEntriesException;
 import hometree.scan.ignore.DirectoryTraits;
-import hometree.scan.ignore.IgnoreReason;
 import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.ignore.IgnoreScope;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
+import hometree.scan.status.IgnoreReason;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;

@@ -144,7 +144,7 @@ final class MoveDetector {
   /** Returns whether moving {@code id} to {@code entry} would make it its own ancestor. */
   private boolean formsCycle(Id id, DiskEntry entry) {
     Id ancestor = entry.status().isDirectory() ? findNearestId(entry.directory()) : null;
-    for (int depth = 0; ancestor != null && depth < Records.MAX_DEPTH; depth++) {
+    for (int depth = 0; ancestor != null && depth < VolumePath.MAX_DEPTH; depth++) {
       if (ancestor.equals(id)) {
         return true;
       }

@@ -2,7 +2,7 @@ package hometree.scan.diff;
 
 import static hometree.scan.identity.EntryHistory.MOVE_WINDOW_MILLIS;
 
-import hometree.scan.ScanEnvironment;
+import hometree.scan.disk.ScanEnvironment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class VolumePath {
   public static final VolumePath ROOT = new VolumePath(null, FileName.of(""));
 
+  /** Ends the walk up a cycle, which moves on two unsynced hosts can form. */
+  public static final int MAX_DEPTH = 4096;
+
   private final @Nullable VolumePath parent;
   private final FileName name;
   private final int hash;

@@ -12,7 +12,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.scan.disk.FileName;
-import hometree.scan.record.Records;
+import hometree.scan.disk.VolumePath;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
@@ -245,7 +245,7 @@ final class DirectoryMatcher {
       for (int row = candidate.row();
           row != NONE
               && table.getType(row) == RecordType.DIRECTORY
-              && names.size() < Records.MAX_DEPTH;
+              && names.size() < VolumePath.MAX_DEPTH;
           row = snapshot.findRow(table.getParentRecord(row))) {
         names.addFirst(new FileName(table.readData(row)));
         if (containsMostFiles(memberRow, names, files, /* requiresTimes= */ false)
@@ -274,7 +274,7 @@ final class DirectoryMatcher {
     }
     boolean isFull = new DirectorySample(files).isFull();
     Candidate child = candidate;
-    for (int depth = 0; depth < Records.MAX_DEPTH; depth++) {
+    for (int depth = 0; depth < VolumePath.MAX_DEPTH; depth++) {
       int parentRow = snapshot.findRow(snapshot.getTable().getParentRecord(child.row()));
       Candidate ancestor = context.findCandidate(parentRow, RecordType.DIRECTORY);
       if (ancestor == null) {

@@ -14,7 +14,6 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
-import hometree.scan.record.Records;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
@@ -137,7 +136,9 @@ final class PathMatcher {
       int row = snapshot.findRow(RecordKey.ofEntity(entry));
       Revision last =
           row == NONE ? null : EntryHistory.findLastObservation(snapshot.getTable(), row);
-      if (last == null || !last.body().type().isDiskEntry() || names.size() == Records.MAX_DEPTH) {
+      if (last == null
+          || !last.body().type().isDiskEntry()
+          || names.size() == VolumePath.MAX_DEPTH) {
         return List.of();
       }
       names.add(new FileName(last.body().data()));

@@ -1,5 +1,7 @@
 package hometree.scan.ignore;
 
+import hometree.scan.status.IgnoreOptions;
+import hometree.scan.status.IgnoreReason;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -1,16 +1,17 @@
 package hometree.scan.ignore;
 
-import static hometree.scan.ScanStoppedException.describeFailure;
+import static hometree.scan.status.ScanStoppedException.describeFailure;
 import static java.util.Objects.requireNonNull;
 
 import hometree.model.RecordType;
-import hometree.scan.ScanReport;
-import hometree.scan.ScanStoppedException;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.status.IgnoreOptions;
+import hometree.scan.status.ScanReport;
+import hometree.scan.status.ScanStoppedException;
 import hometree.tree.column.Names;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,13 +1,14 @@
 package hometree.scan.ignore;
 
-import static hometree.scan.ignore.IgnoreReason.APPLICATION_STATE;
-import static hometree.scan.ignore.IgnoreReason.CLUTTER;
-import static hometree.scan.ignore.IgnoreReason.HOMETREE;
+import static hometree.scan.status.IgnoreReason.APPLICATION_STATE;
+import static hometree.scan.status.IgnoreReason.CLUTTER;
+import static hometree.scan.status.IgnoreReason.HOMETREE;
 
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreFile.Verdict;
+import hometree.scan.status.IgnoreReason;
 import hometree.tree.column.Names;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package hometree.scan.read;
 
 import hometree.model.Id;
 import hometree.runtime.DiskQueue;
-import hometree.scan.LocalFiles.UnverifiedFile;
-import hometree.scan.VolumeStatus;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.read.LocalFiles.UnverifiedFile;
+import hometree.scan.status.VolumeStatus;
 import hometree.scan.volume.Attachment;
 import java.io.IOException;
 import java.util.List;
@@ -39,7 +39,7 @@ public interface ScannedVolume {
   /** Returns whether a read should be tried; it resumes the scan of a volume just restored. */
   boolean isAvailable();
 
-  /** Throws {@link hometree.scan.ScanStoppedException} while the replica is recovering. */
+  /** Throws {@link hometree.scan.status.ScanStoppedException} while the replica is recovering. */
   void requireRecovered();
 
   /** Returns whether {@code file} is ignored, although no pass has deleted its record yet. */
@@ -54,12 +54,12 @@ public interface ScannedVolume {
    */
   CompletableFuture<Boolean> refreshFile(Id file);
 
-  /** See {@link hometree.scan.LocalFiles#confirmVersions}. */
+  /** See {@link hometree.scan.read.LocalFiles#confirmVersions}. */
   CompletableFuture<Boolean> confirmVersions(List<UnverifiedFile> files);
 
   /** As {@link #refreshFile}, but replaces {@code contentVersion} whatever the baseline says. */
   CompletableFuture<Boolean> rejectVersion(Id file, Id contentVersion);
 
-  /** See {@link hometree.scan.LocalFiles#renewVersions}. */
+  /** See {@link hometree.scan.read.LocalFiles#renewVersions}. */
   CompletableFuture<Boolean> renewVersions(List<Id> files);
 }

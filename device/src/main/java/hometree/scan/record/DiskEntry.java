@@ -3,8 +3,8 @@ package hometree.scan.record;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
-import hometree.scan.ignore.IgnoreReason;
 import hometree.scan.ignore.IgnoreScope;
+import hometree.scan.status.IgnoreReason;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

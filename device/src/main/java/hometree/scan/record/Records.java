@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Queries and revisions of disk entries' records. */
 public final class Records {
-  /** Ends the walk up a cycle, which moves on two unsynced hosts can form. */
-  public static final int MAX_DEPTH = 4096;
-
   /** The volume of a record and its path there. */
   public record Location(Id volume, VolumePath path) {}
 
@@ -53,7 +50,7 @@ public final class Records {
     RecordTable table = snapshot.getTable();
     List<FileName> names = new ArrayList<>();
     int row = findRow(snapshot, id);
-    while (row != NONE && table.getType(row).isDiskEntry() && names.size() < MAX_DEPTH) {
+    while (row != NONE && table.getType(row).isDiskEntry() && names.size() < VolumePath.MAX_DEPTH) {
       // A damaged name would make an entry that is at its path look moved.
       names.add(new FileName(table.readWinner(row).body().data()));
       row = snapshot.findRow(table.getParentRecord(row));

@@ -3,7 +3,7 @@ package hometree.scan.volume;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
-import hometree.scan.ignore.IgnoreOptions;
+import hometree.scan.status.IgnoreOptions;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;

@@ -12,7 +12,7 @@ import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
-import hometree.scan.ignore.IgnoreOptions;
+import hometree.scan.status.IgnoreOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,20 +1,19 @@
 package hometree.scan.volume;
 
-import static hometree.scan.ScanStoppedException.describeFailure;
-import static hometree.scan.ScanStoppedException.ofUnavailable;
+import static hometree.scan.status.ScanStoppedException.describeFailure;
+import static hometree.scan.status.ScanStoppedException.ofUnavailable;
 
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.replica.Replica;
-import hometree.scan.DriveBundles;
-import hometree.scan.ScanStoppedException;
-import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
+import hometree.scan.status.ScanStoppedException;
+import hometree.scan.status.VolumeStatus.State;
 import hometree.scan.volume.RecordedFiles.Comparison;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;

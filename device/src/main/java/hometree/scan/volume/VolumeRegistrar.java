@@ -23,7 +23,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ExcludedDirectory;
-import hometree.scan.ignore.IgnoreOptions;
+import hometree.scan.status.IgnoreOptions;
 import hometree.tree.column.Names;
 import hometree.tree.copies.InodeEvidence;
 import java.io.IOException;

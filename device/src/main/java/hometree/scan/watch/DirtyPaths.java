@@ -1,7 +1,7 @@
 package hometree.scan.watch;
 
-import hometree.scan.ScanEnvironment;
 import hometree.scan.disk.FileName;
+import hometree.scan.disk.ScanEnvironment;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.DirectoryTraits;

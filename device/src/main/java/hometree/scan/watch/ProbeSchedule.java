@@ -1,7 +1,7 @@
 package hometree.scan.watch;
 
-import hometree.scan.ScanEnvironment;
-import hometree.scan.ScanReport;
+import hometree.scan.disk.ScanEnvironment;
+import hometree.scan.status.ScanReport;
 import java.time.Duration;
 
 /** When a scanner next looks at its marker, retries its problems and rescans. */

@@ -2,7 +2,7 @@ package hometree.transport.channel;
 
 import hometree.content.ContentStream;
 import hometree.model.DeviceId;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.transport.route.Route;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

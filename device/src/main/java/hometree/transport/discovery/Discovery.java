@@ -4,7 +4,7 @@ import hometree.model.DeviceId;
 import hometree.runtime.Scheduler;
 import hometree.runtime.SystemTaskRunner;
 import hometree.runtime.WorkClass;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package hometree.transport.discovery;
 
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramPacket;

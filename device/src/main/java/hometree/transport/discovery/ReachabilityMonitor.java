@@ -1,7 +1,7 @@
 package hometree.transport.discovery;
 
 import hometree.model.DeviceId;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;

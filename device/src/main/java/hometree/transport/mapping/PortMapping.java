@@ -4,7 +4,8 @@ import com.offbynull.portmapper.mapper.PortType;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
+import hometree.transport.address.MappingScope;
 import hometree.transport.discovery.LocalHosts;
 import hometree.transport.mapping.RouterSession.Port;
 import hometree.transport.membership.TransportStore;
@@ -24,14 +25,6 @@ public final class PortMapping implements AutoCloseable {
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(15);
 
-  /** The ports that are mapped. Ordinals are stored. */
-  public enum Scope {
-    OFF,
-    PEERS,
-    /** Also the port of the LAN listener. */
-    PEERS_AND_PHONES
-  }
-
   public enum State {
     OFF,
     /** The router has yet to apply the latest setting. */
@@ -48,7 +41,11 @@ public final class PortMapping implements AutoCloseable {
    * @param error the cause and the remedy, after a failure
    */
   public record Status(
-      Scope scope, State state, @Nullable Address address, int phonePort, @Nullable String error) {}
+      MappingScope scope,
+      State state,
+      @Nullable Address address,
+      int phonePort,
+      @Nullable String error) {}
 
   private final TransportStore store;
   private final int peerPort;
@@ -61,8 +58,9 @@ public final class PortMapping implements AutoCloseable {
   public PortMapping(TransportStore store, int peerPort, Scheduler scheduler) {
     this.store = store;
     this.peerPort = peerPort;
-    Scope scope = store.readMappingScope();
-    status = new Status(scope, scope == Scope.OFF ? State.OFF : State.PENDING, null, 0, null);
+    MappingScope scope = store.readMappingScope();
+    status =
+        new Status(scope, scope == MappingScope.OFF ? State.OFF : State.PENDING, null, 0, null);
     job = scheduler.createJob("mapping ports", WorkClass.BLOCKING, this::updateMappings);
   }
 
@@ -71,7 +69,7 @@ public final class PortMapping implements AutoCloseable {
   }
 
   /** Saves {@code scope}. The router is asked in the background. */
-  public synchronized void setScope(Scope scope) {
+  public synchronized void setScope(MappingScope scope) {
     store.writeMappingScope(scope);
     status = new Status(scope, State.PENDING, status.address(), 0, null);
     job.signal();
@@ -85,7 +83,7 @@ public final class PortMapping implements AutoCloseable {
 
   /** Asks the router again soon, as after a start or a change of network. */
   public void requestRenewal() {
-    if (status.scope() != Scope.OFF) {
+    if (status.scope() != MappingScope.OFF) {
       job.signal();
     }
   }
@@ -120,9 +118,9 @@ public final class PortMapping implements AutoCloseable {
     }
   }
 
-  private Status applyScope(Scope scope) throws IOException, InterruptedException {
+  private Status applyScope(MappingScope scope) throws IOException, InterruptedException {
     RouterSession router = session;
-    if (scope == Scope.OFF) {
+    if (scope == MappingScope.OFF) {
       if (router != null) {
         router.unmapOtherPorts(List.of());
       }
@@ -136,7 +134,7 @@ public final class PortMapping implements AutoCloseable {
     List<Port> ports =
         new ArrayList<>(
             List.of(new Port(PortType.TCP, peerPort), new Port(PortType.UDP, peerPort)));
-    int phonePort = scope == Scope.PEERS_AND_PHONES ? phonePortSupplier.getAsInt() : 0;
+    int phonePort = scope == MappingScope.PEERS_AND_PHONES ? phonePortSupplier.getAsInt() : 0;
     if (phonePort != 0) {
       ports.add(new Port(PortType.TCP, phonePort));
     }

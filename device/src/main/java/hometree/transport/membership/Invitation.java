@@ -6,7 +6,7 @@ import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.transport.relay.RelayUrl;
 import java.math.BigInteger;
 import java.util.Comparator;

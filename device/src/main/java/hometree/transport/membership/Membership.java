@@ -1,7 +1,7 @@
 package hometree.transport.membership;
 
 import hometree.model.DeviceId;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

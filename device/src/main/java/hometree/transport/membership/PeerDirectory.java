@@ -1,9 +1,7 @@
 package hometree.transport.membership;
 
 import hometree.model.DeviceId;
-import hometree.transport.Address;
-import hometree.transport.Hello;
-import hometree.transport.Refusal;
+import hometree.transport.address.Address;
 import hometree.transport.channel.Connection;
 import hometree.transport.route.Route;
 import java.time.Duration;

@@ -6,8 +6,8 @@ import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
-import hometree.transport.Address;
-import hometree.transport.mapping.PortMapping;
+import hometree.transport.address.Address;
+import hometree.transport.address.MappingScope;
 import hometree.transport.relay.RelayUrl;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -92,13 +92,13 @@ public final class TransportStore {
   }
 
   @SuppressWarnings("EnumOrdinal") // The enum states that its ordinals are stored.
-  public PortMapping.Scope readMappingScope() {
+  public MappingScope readMappingScope() {
     byte[] value = store.get(MAPPING_KEY);
-    return PortMapping.Scope.values()[value == null ? 0 : value[0]];
+    return MappingScope.values()[value == null ? 0 : value[0]];
   }
 
   @SuppressWarnings("EnumOrdinal")
-  public void writeMappingScope(PortMapping.Scope scope) {
+  public void writeMappingScope(MappingScope scope) {
     store.putDurably(MAPPING_KEY, new byte[] {(byte) scope.ordinal()});
   }
 

@@ -2,10 +2,10 @@ package hometree.transport.relay;
 
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
-import hometree.transport.Dialer;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
+import hometree.transport.dial.Dialer;
 import hometree.transport.route.Route;
 import java.io.IOException;
 import java.net.InetSocketAddress;

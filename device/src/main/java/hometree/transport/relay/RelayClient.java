@@ -2,8 +2,8 @@ package hometree.transport.relay;
 
 import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
-import hometree.transport.Dialer;
 import hometree.transport.channel.SocketRegistry;
+import hometree.transport.dial.Dialer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;

@@ -2,9 +2,9 @@ package hometree.transport.relay;
 
 import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
-import hometree.transport.Dialer;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
+import hometree.transport.dial.Dialer;
 import hometree.transport.route.Route;
 import java.io.IOException;
 import java.net.InetSocketAddress;

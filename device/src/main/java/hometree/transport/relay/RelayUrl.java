@@ -6,7 +6,7 @@ import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

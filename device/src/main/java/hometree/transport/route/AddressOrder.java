@@ -1,6 +1,6 @@
 package hometree.transport.route;
 
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package hometree.transport.route;
 
 import hometree.model.DeviceId;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

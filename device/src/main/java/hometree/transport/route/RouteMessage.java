@@ -4,7 +4,7 @@ import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

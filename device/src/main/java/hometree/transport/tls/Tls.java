@@ -1,7 +1,7 @@
 package hometree.transport.tls;
 
 import hometree.model.DeviceId;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.MeteredSocket;
 import java.io.IOException;

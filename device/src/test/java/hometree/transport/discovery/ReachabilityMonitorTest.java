@@ -3,7 +3,7 @@ package hometree.transport.discovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.DeviceId;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

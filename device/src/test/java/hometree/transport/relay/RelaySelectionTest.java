@@ -6,7 +6,7 @@ import static hometree.transport.relay.RelaySelection.State.STABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.DeviceId;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package hometree.transport.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.stream.Stream;

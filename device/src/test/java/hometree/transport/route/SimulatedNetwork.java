@@ -3,7 +3,7 @@ package hometree.transport.route;
 import hometree.model.DeviceId;
 import hometree.runtime.TaskRunner;
 import hometree.runtime.WorkClass;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

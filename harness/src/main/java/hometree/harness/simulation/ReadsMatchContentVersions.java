@@ -4,7 +4,7 @@ import static hometree.harness.simulation.EventQueue.MILLISECOND;
 
 import hometree.harness.InvariantViolation;
 import hometree.model.HometreeException;
-import hometree.scan.LocalFiles;
+import hometree.scan.read.LocalFiles;
 import hometree.tree.Entry;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -4,7 +4,7 @@ import static hometree.harness.simulation.EventQueue.SECOND;
 
 import hometree.harness.InvariantViolation;
 import hometree.index.ReplicaSnapshot;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import java.util.List;
 
 /**

@@ -11,7 +11,7 @@ import hometree.runtime.Scheduler;
 import hometree.runtime.TaskRunner;
 import hometree.runtime.WorkClass;
 import hometree.sync.SyncEngine;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;

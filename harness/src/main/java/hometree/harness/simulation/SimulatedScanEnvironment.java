@@ -4,7 +4,7 @@ import static hometree.harness.simulation.EventQueue.MILLISECOND;
 
 import hometree.replica.Futures;
 import hometree.runtime.DiskEnvironment;
-import hometree.scan.ScanEnvironment;
+import hometree.scan.disk.ScanEnvironment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -7,7 +7,7 @@ import hometree.model.VersionVector;
 import hometree.replica.Bundle;
 import hometree.replica.Futures;
 import hometree.replica.Replica;
-import hometree.scan.DriveBundles;
+import hometree.scan.volume.DriveBundles;
 import hometree.store.log.Batch;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

@@ -5,8 +5,8 @@ import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Json;
 import hometree.http.Route;
+import hometree.transport.address.MappingScope;
 import hometree.transport.mapping.PortMapping;
-import hometree.transport.mapping.PortMapping.Scope;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +22,7 @@ public record RemoteEndpoints(PortMapping mapping, MeteredLink meteredLink) impl
     return Stream.of(
             Route.of("GET", REMOTE_PATH, this::sendMapping),
             Route.of("PUT", REMOTE_PATH, this::enableMapping).withParameters("phones"),
-            Route.of("DELETE", REMOTE_PATH, exchange -> setScope(exchange, Scope.OFF)),
+            Route.of("DELETE", REMOTE_PATH, exchange -> setScope(exchange, MappingScope.OFF)),
             Route.of("GET", METERED_PATH, this::sendMetered),
             Route.of("PUT", METERED_PATH, this::setMetered).withParameters("mode"))
         .map(route -> route.withRequiredRole(Route.Role.OWNER).withoutSessionCheck())
@@ -31,10 +31,13 @@ public record RemoteEndpoints(PortMapping mapping, MeteredLink meteredLink) impl
 
   private void enableMapping(Exchange exchange) throws IOException {
     setScope(
-        exchange, exchange.getQuery().getBoolean("phones") ? Scope.PEERS_AND_PHONES : Scope.PEERS);
+        exchange,
+        exchange.getQuery().getBoolean("phones")
+            ? MappingScope.PEERS_AND_PHONES
+            : MappingScope.PEERS);
   }
 
-  private void setScope(Exchange exchange, Scope scope) throws IOException {
+  private void setScope(Exchange exchange, MappingScope scope) throws IOException {
     mapping.setScope(scope);
     sendMapping(exchange);
   }
@@ -42,8 +45,8 @@ public record RemoteEndpoints(PortMapping mapping, MeteredLink meteredLink) impl
   private void sendMapping(Exchange exchange) throws IOException {
     PortMapping.Status status = mapping.getStatus();
     exchange.sendJson(json -> {
-      json.writeBooleanField("enabled", status.scope() != Scope.OFF);
-      json.writeBooleanField("phones", status.scope() == Scope.PEERS_AND_PHONES);
+      json.writeBooleanField("enabled", status.scope() != MappingScope.OFF);
+      json.writeBooleanField("phones", status.scope() == MappingScope.PEERS_AND_PHONES);
       json.writeStringField("state", status.state().name().toLowerCase(Locale.ROOT));
       Json.writeText(json, "address", status.address());
       json.writeObjectField("phone_port", status.phonePort() == 0 ? null : status.phonePort());

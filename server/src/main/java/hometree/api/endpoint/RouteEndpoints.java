@@ -6,7 +6,7 @@ import hometree.http.Exchange;
 import hometree.http.Json;
 import hometree.http.Route;
 import hometree.node.RouteSettings;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.transport.relay.RelayPool.RelayStatus;
 import hometree.transport.relay.RelayUrl;
 import java.io.IOException;

@@ -16,7 +16,7 @@ import hometree.node.RevocationLog;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import hometree.transport.discovery.LocalHosts;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -8,7 +8,7 @@ import hometree.http.JsonObject;
 import hometree.http.Route;
 import hometree.node.RevocationLog;
 import hometree.node.StateDirectory;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

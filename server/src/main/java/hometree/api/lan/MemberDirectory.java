@@ -6,7 +6,7 @@ import hometree.api.lan.MemberRecords.HostAssignment;
 import hometree.api.lan.MemberRecords.Listener;
 import hometree.model.DeviceId;
 import hometree.replica.Replica;
-import hometree.transport.Address;
+import hometree.transport.address.Address;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;

@@ -1,7 +1,7 @@
 package hometree.api.offline;
 
+import hometree.tree.RecordSource;
 import hometree.tree.column.ParallelBlocks;
-import hometree.tree.records.RecordSource;
 import hometree.tree.records.RecordView;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;

@@ -7,7 +7,7 @@ import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.node.bundle.BundleDirectory.Stamp;
 import hometree.replica.Replica;
-import hometree.scan.DriveBundles;
+import hometree.scan.volume.DriveBundles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package hometree.node.bundle;
 
 import hometree.model.VersionVector;
 import hometree.replica.Replica;
-import hometree.scan.DriveBundles;
-import hometree.scan.VolumeStatus;
+import hometree.scan.status.VolumeStatus;
+import hometree.scan.volume.DriveBundles;
 import hometree.store.log.Batch;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,14 +1,14 @@
-package hometree.transport;
+package hometree.transport.membership;
 
 import java.io.IOException;
 
 /** The hello ended in a refusal. */
-final class RefusedException extends IOException {
+public final class RefusedException extends IOException {
   private static final long serialVersionUID = 1;
 
   private final Refusal refusal;
 
-  RefusedException(Refusal refusal) {
+  public RefusedException(Refusal refusal) {
     this(refusal, refusal.getExplanation());
   }
 
@@ -23,11 +23,11 @@ final class RefusedException extends IOException {
         "it has peer protocol version %d and this device has version %d: upgrade hometree on %s device"
             .formatted(
                 peerVersion,
-                Transport.PROTOCOL_VERSION,
-                peerVersion < Transport.PROTOCOL_VERSION ? "that" : "this"));
+                Hello.PROTOCOL_VERSION,
+                peerVersion < Hello.PROTOCOL_VERSION ? "that" : "this"));
   }
 
-  Refusal getRefusal() {
+  public Refusal getRefusal() {
     return refusal;
   }
 }

@@ -1,10 +1,8 @@
-package hometree.tree.view;
+package hometree.tree;
 
 import hometree.index.RecordTable;
 import hometree.model.DeviceId;
 import hometree.model.Id;
-import hometree.tree.Entry;
-import hometree.tree.EntryType;
 import hometree.tree.column.Kind;
 import hometree.tree.column.LocalTimes;
 import hometree.tree.listing.Location;
@@ -19,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the entries of one state. */
 public final class EntryFactory {
-  static final String ROOT_ID = "root";
-  static final String DEVICES_ID = "devices";
-  static final String LOST_ID = "lost";
-  static final String DEVICE_ID_PREFIX = "device-";
+  public static final String ROOT_ID = "root";
+  public static final String DEVICES_ID = "devices";
+  public static final String LOST_ID = "lost";
+  public static final String DEVICE_ID_PREFIX = "device-";
 
   private final TreeState state;
   private final RecordTable table;
@@ -55,7 +53,7 @@ public final class EntryFactory {
     };
   }
 
-  Entry createDiskEntry(int row, String name, @Nullable String path) {
+  public Entry createDiskEntry(int row, String name, @Nullable String path) {
     return createDiskEntries(new int[] {row}, _ -> name, _ -> path).getFirst();
   }
 

@@ -1,4 +1,4 @@
-package hometree.scan;
+package hometree.scan.status;
 
 import hometree.model.Id;
 

@@ -1,4 +1,4 @@
-package hometree.tree;
+package hometree.tree.service;
 
 import hometree.index.ReplicaSnapshot;
 import hometree.replica.Replica;
@@ -6,6 +6,9 @@ import hometree.runtime.Job;
 import hometree.runtime.ResourceBudget;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
+import hometree.tree.TreeEditor;
+import hometree.tree.TreeReader;
+import hometree.tree.TreeView;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.edit.LegacyFolderEdits;
 import hometree.tree.edit.ReplicaEditor;

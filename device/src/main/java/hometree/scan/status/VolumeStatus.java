@@ -1,8 +1,7 @@
-package hometree.scan;
+package hometree.scan.status;
 
 import hometree.model.Id;
-import hometree.scan.ignore.IgnoreOptions;
-import hometree.scan.ignore.IgnoreReason;
+import hometree.scan.VolumeManager;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

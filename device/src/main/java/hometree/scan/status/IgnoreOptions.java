@@ -1,4 +1,4 @@
-package hometree.scan.ignore;
+package hometree.scan.status;
 
 /**
  * Which classes of entries a volume indexes although the defaults leave them out.

@@ -1,4 +1,4 @@
-package hometree.scan;
+package hometree.scan.disk;
 
 import hometree.runtime.DiskEnvironment;
 import java.nio.file.Path;

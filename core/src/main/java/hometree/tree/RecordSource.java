@@ -1,6 +1,5 @@
-package hometree.tree.records;
+package hometree.tree;
 
-import hometree.tree.TreeReader;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.TreeState;

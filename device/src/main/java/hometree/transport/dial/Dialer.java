@@ -1,10 +1,12 @@
-package hometree.transport;
+package hometree.transport.dial;
 
 import hometree.model.DeviceId;
+import hometree.transport.address.Address;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.ConnectionRace;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
+import hometree.transport.membership.RefusedException;
 import hometree.transport.route.AddressOrder;
 import hometree.transport.tls.Tls;
 import java.io.IOException;
@@ -24,7 +26,7 @@ public final class Dialer {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
   /** Turns a TCP connection to {@code address} into the result of an attempt. */
-  interface Handshake {
+  public interface Handshake {
     Connection perform(MeteredSocket socket, Address address) throws IOException;
   }
 
@@ -38,7 +40,7 @@ public final class Dialer {
   }
 
   /** {@code mismatchListener} gets each device that answers instead of the expected one. */
-  Dialer(
+  public Dialer(
       Tls tls,
       SocketRegistry sockets,
       Executor executor,
@@ -61,7 +63,7 @@ public final class Dialer {
   }
 
   /** {@code connectListener} runs for each TCP connection, before its TLS handshake. */
-  Connection connect(
+  public Connection connect(
       DeviceId device, List<Address> addresses, Duration timeout, Runnable connectListener)
       throws IOException {
     return raceAddresses(
@@ -79,7 +81,7 @@ public final class Dialer {
   }
 
   /** Runs the client's TLS handshake with {@code device} over a tunnel or a relayed socket. */
-  Connection connectOver(MeteredSocket socket, DeviceId device) throws IOException {
+  public Connection connectOver(MeteredSocket socket, DeviceId device) throws IOException {
     Connection connection = tls.performForwardedHandshake(socket, device);
     if (!connection.getDevice().equals(device)) {
       throw new IOException("another device answers on that route");
@@ -87,7 +89,7 @@ public final class Dialer {
     return connection;
   }
 
-  Connection raceAddresses(List<Address> addresses, Duration timeout, Handshake handshake)
+  public Connection raceAddresses(List<Address> addresses, Duration timeout, Handshake handshake)
       throws IOException {
     ConnectionRace race = new ConnectionRace(executor, ATTEMPT_DELAY);
     for (Address address : AddressOrder.orderAddresses(addresses)) {

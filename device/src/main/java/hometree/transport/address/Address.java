@@ -1,4 +1,4 @@
-package hometree.transport;
+package hometree.transport.address;
 
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 
 /** A host name or IP address with a TCP port. */
 public record Address(String host, int port) {
-  static final int MAX_PORT = 65_535;
+  public static final int MAX_PORT = 65_535;
 
   private static final Pattern SYNTAX =
       Pattern.compile("(?:\\[([0-9A-Za-z:.%_-]{2,64})]|([0-9A-Za-z._-]{0,253})):([0-9]{1,5})");

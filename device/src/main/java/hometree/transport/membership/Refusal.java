@@ -1,4 +1,4 @@
-package hometree.transport;
+package hometree.transport.membership;
 
 /** Why a device refuses a connection. Ordinals are part of the protocol. */
 public enum Refusal {

@@ -1,4 +1,4 @@
-package hometree.tree.structure;
+package hometree.tree.edit;
 
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;

@@ -1,7 +1,8 @@
-package hometree.scan;
+package hometree.scan.read;
 
 import hometree.model.Id;
 import hometree.scan.baseline.Baseline;
+import hometree.scan.status.ScanProgress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;

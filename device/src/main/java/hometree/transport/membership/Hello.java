@@ -1,12 +1,11 @@
-package hometree.transport;
+package hometree.transport.membership;
 
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
 import hometree.model.HometreeException;
+import hometree.transport.address.Address;
 import hometree.transport.channel.Connection;
-import hometree.transport.membership.AdmissionChain;
-import hometree.transport.membership.Statement;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.List;
@@ -35,10 +34,13 @@ public record Hello(
     List<Address> addresses,
     AdmissionChain admissions,
     List<Statement> keyStatements) {
+  /** Devices with different values refuse each other. */
+  public static final int PROTOCOL_VERSION = 7;
+
   /** A stranger's hello must not cost many verifications. */
   static final int MAX_STATEMENT_COUNT = 64;
 
-  Hello(
+  public Hello(
       Purpose purpose,
       DeviceId household,
       long runId,
@@ -60,9 +62,9 @@ public record Hello(
   }
 
   /** Ordinals are part of the protocol. */
-  enum Purpose {
+  public enum Purpose {
     SYNC,
-    /** A {@link StreamRequest} of the dialer follows the hellos. */
+    /** A {@code StreamRequest} of the dialer follows the hellos. */
     STREAM,
     JOIN,
     /** Only the hellos are exchanged. */
@@ -72,25 +74,25 @@ public record Hello(
     /** A non-member names an inviter, and the connection then is a tunnel to that device. */
     FORWARDED_JOIN;
 
-    boolean isOpenToNonMembers() {
+    public boolean isOpenToNonMembers() {
       return this == JOIN || this == FORWARDED_JOIN;
     }
   }
 
-  static final int MAGIC = 0x484d5452;
+  public static final int MAGIC = 0x484d5452;
 
   /** Sent by both sides of a join, because it tells a non-member nothing. */
-  static Hello ofJoin(Purpose purpose) {
+  public static Hello ofJoin(Purpose purpose) {
     return new Hello(purpose, new DeviceId(0, 0), 0, 0, 0, 0, List.of(), AdmissionChain.EMPTY);
   }
 
   /** Returns the hello for a device that is not yet authorized, so it holds no addresses. */
-  static Hello ofIntroduction(DeviceId household, AdmissionChain admissions) {
+  public static Hello ofIntroduction(DeviceId household, AdmissionChain admissions) {
     return new Hello(Purpose.INTRODUCTION, household, 0, 0, 0, 0, List.of(), admissions);
   }
 
   /** Returns this hello with those of {@code statements} that need the recovery key. */
-  Hello withKeyStatements(List<Statement> statements) {
+  public Hello withKeyStatements(List<Statement> statements) {
     return new Hello(
         purpose,
         household,
@@ -103,7 +105,7 @@ public record Hello(
         selectKeyStatements(statements));
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteWriter writer =
         startFrame()
             .writeBoolean(true)
@@ -117,7 +119,7 @@ public record Hello(
     return admissions.write(writer).writeList(keyStatements, Statement::write).toByteArray();
   }
 
-  static byte[] encodeRefusal(Refusal refusal) {
+  public static byte[] encodeRefusal(Refusal refusal) {
     return startFrame().writeBoolean(false).writeByte(refusal.ordinal()).toByteArray();
   }
 
@@ -126,14 +128,14 @@ public record Hello(
    *
    * @throws RefusedException if the frame is a refusal or has another version
    */
-  static Hello read(Connection connection) throws IOException {
+  public static Hello read(Connection connection) throws IOException {
     ByteReader reader = new ByteReader(connection.readHandshakeFrame());
     try {
       if (reader.readInt() != MAGIC) {
         throw new ProtocolException("the other side is not hometree");
       }
       long version = reader.readVarint();
-      if (version != Transport.PROTOCOL_VERSION) {
+      if (version != PROTOCOL_VERSION) {
         throw RefusedException.ofVersion(version);
       }
       if (!reader.readBoolean()) {
@@ -162,6 +164,6 @@ public record Hello(
   }
 
   private static ByteWriter startFrame() {
-    return new ByteWriter().writeInt(MAGIC).writeVarint(Transport.PROTOCOL_VERSION);
+    return new ByteWriter().writeInt(MAGIC).writeVarint(PROTOCOL_VERSION);
   }
 }

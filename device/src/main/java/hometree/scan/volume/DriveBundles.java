@@ -1,4 +1,4 @@
-package hometree.scan;
+package hometree.scan.volume;
 
 import hometree.model.VersionVector;
 import hometree.store.log.Batch;

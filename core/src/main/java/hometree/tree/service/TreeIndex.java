@@ -1,4 +1,4 @@
-package hometree.tree;
+package hometree.tree.service;
 
 import hometree.index.ReadEpochs;
 import hometree.index.ReplicaSnapshot;
@@ -7,6 +7,8 @@ import hometree.model.DeviceId;
 import hometree.replica.RowPreparer;
 import hometree.runtime.HeapShare;
 import hometree.runtime.ResourceBudget;
+import hometree.tree.TreeReader;
+import hometree.tree.TreeView;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.listing.ListingCache;
@@ -114,7 +116,7 @@ public final class TreeIndex {
     return new SnapshotView(getState(), cursors);
   }
 
-  TreeReader getScopedView(List<String> folderIds) {
+  public TreeReader getScopedView(List<String> folderIds) {
     TreeState state = getState();
     return scopeCaches
         .computeIfAbsent(

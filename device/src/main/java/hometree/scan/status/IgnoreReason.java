@@ -1,4 +1,4 @@
-package hometree.scan.ignore;
+package hometree.scan.status;
 
 /** Why an entry is left out of the tree. */
 public enum IgnoreReason {

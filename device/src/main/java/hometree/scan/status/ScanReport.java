@@ -1,12 +1,11 @@
-package hometree.scan;
+package hometree.scan.status;
 
-import static hometree.scan.VolumeStatus.MAX_LISTED_PATHS;
+import static hometree.scan.status.VolumeStatus.MAX_LISTED_PATHS;
 
-import hometree.scan.VolumeStatus.IgnoredEntries;
-import hometree.scan.VolumeStatus.Problem;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
-import hometree.scan.ignore.IgnoreReason;
+import hometree.scan.status.VolumeStatus.IgnoredEntries;
+import hometree.scan.status.VolumeStatus.Problem;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -100,7 +99,7 @@ public final class ScanReport {
     problems.keySet().removeIf(other -> Collections.indexOfSubList(other.getNames(), names) == 0);
   }
 
-  synchronized List<VolumePath> listProblemPaths() {
+  public synchronized List<VolumePath> listProblemPaths() {
     return List.copyOf(problems.keySet());
   }
 
@@ -110,13 +109,13 @@ public final class ScanReport {
         .toList();
   }
 
-  synchronized List<Problem> listWarnings() {
+  public synchronized List<Problem> listWarnings() {
     return warnings.entrySet().stream()
         .map(warning -> new Problem(warning.getKey().file().toString(), warning.getValue()))
         .toList();
   }
 
-  synchronized List<IgnoredEntries> listIgnored() {
+  public synchronized List<IgnoredEntries> listIgnored() {
     return ignoredPaths.entrySet().stream()
         .map(paths ->
             new IgnoredEntries(
@@ -126,7 +125,7 @@ public final class ScanReport {
         .toList();
   }
 
-  synchronized long getScannedCount() {
+  public synchronized long getScannedCount() {
     return scannedCount;
   }
 

@@ -1,4 +1,4 @@
-package hometree.tree;
+package hometree.tree.service;
 
 import hometree.index.ReplicaSnapshot;
 import hometree.replica.RowPreparer;
@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the columns and segments of a table while a slow link leaves the processor idle. */
-final class SegmentPreparer implements RowPreparer {
+public final class SegmentPreparer implements RowPreparer {
   private final Executor workers;
   private final Consumer<Segments> onResult;
   private @Nullable Segments segments;
