@@ -51,6 +51,19 @@ interface QueuedEdit {
   error?: string;
 }
 
+/** One write of the outbox has only one of these members. */
+interface OutboxChanges {
+  added?: Omit<QueuedEdit, "sequence">[];
+  replaced?: QueuedEdit[];
+  deletedSequences?: number[];
+}
+
+/** What the conversion of a write into queued edits reads. */
+interface EditedEntries {
+  loadDetails(target: Query): Promise<Details>;
+  findFolderDelivery(path: string): string | undefined;
+}
+
 type NewEdit = Omit<QueuedEdit, "sequence" | "deliveryId">;
 
 /** An element of `edits` in `POST /v1/edits`. */

@@ -75,6 +75,8 @@ class PhoneEditsIT extends PairedPhoneFixture {
     browser.blockUrls();
     browser.typeKeys("#note", Keys.TAB);
     waitForNote("older, newer");
+    // It went through the outbox, which retains an edit until a second member has it.
+    assertThat(browser.evaluateScript("return localStorage['outbox-overflow']")).isNotNull();
 
     browser.sendDevToolsCommand("Storage.overrideQuotaForOrigin", Map.of("origin", origin));
     browser.waitUntil(

@@ -1,5 +1,4 @@
 // Converts the page's writes into queued edits, one per entry, so that each fails by itself.
-/** @import { LocalView } from "./local-view.js" */
 import { ignoreErrorCode } from "../core/api.js";
 import { getParentPath, normalizePath } from "../core/paths.js";
 import { isDeliveryId } from "./outbox.js";
@@ -9,7 +8,7 @@ const STORED_ID = /^[0-9a-f]+-\d+$/;
 
 /**
  * Resolves to null for a write that cannot be queued.
- * @param {LocalView} view
+ * @param {EditedEntries} view
  * @param {string} route such as `POST edits`
  * @param {RequestOptions} options
  * @returns {Promise<NewEdit[] | null>}
@@ -41,7 +40,7 @@ export function buildAnnotationRequest(edit) {
 }
 
 /**
- * @param {LocalView} view
+ * @param {EditedEntries} view
  * @param {AnnotationEdit} edit
  */
 async function convertAnnotation(view, edit) {
@@ -71,7 +70,7 @@ function describeEntry({ path, size, modified }) {
 
 /**
  * Returns the revisions that tell the device which deletions on `path` the stored tree has.
- * @param {LocalView} view
+ * @param {EditedEntries} view
  * @param {string} path
  * @returns {Promise<string[]>}
  */
@@ -85,7 +84,7 @@ async function listFolderRevisions(view, path) {
 
 /**
  * Resolves to the lowest stored folder above `path`, which may be moved before the delivery.
- * @param {LocalView} view
+ * @param {EditedEntries} view
  * @param {string} path of a folder that the device has not created yet
  */
 async function describeAncestor(view, path) {
@@ -98,7 +97,7 @@ async function describeAncestor(view, path) {
 }
 
 /**
- * @param {LocalView} view
+ * @param {EditedEntries} view
  * @param {"link" | "unlink"} action
  * @param {{folder: string, folder_id?: string, ids: string[]}} links
  */

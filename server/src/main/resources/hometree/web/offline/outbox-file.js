@@ -29,7 +29,7 @@ export async function importEdits(file) {
   return navigator.locks.request("outbox-import", async () => {
     const queuedIds = new Set((await readEdits()).map((edit) => edit.deliveryId));
     const newEdits = edits.filter((edit) => !queuedIds.has(edit.deliveryId));
-    await writeOutbox((store) => newEdits.forEach((edit) => store.add(edit)));
+    await writeOutbox({ added: newEdits });
     return newEdits.length;
   });
 }

@@ -1,14 +1,18 @@
 // Stores the queued edits, and a second copy of those that are not secured. Chromium evicts or
-// discards IndexedDB without localStorage.
+// discards IndexedDB without localStorage. While IndexedDB is full, new edits overflow into
+// localStorage, which has its own quota.
 import { isStorageFull, readValues, runTransaction, writeValue } from "./database.js";
 
 const STORAGE_KEY = "outbox";
+const OVERFLOW_KEY = "outbox-overflow";
+/** Above those that the database generates. */
+const FIRST_OVERFLOW_SEQUENCE = 2 ** 40;
 /** Only a new database lacks it. After a kill, the second copy can still hold delivered edits. */
 const RESTORED_KEY = "outbox-restored";
 /** Leaves most of localStorage's 5 million characters to the pairing's token. */
 const MAX_BACKUP_CHARACTERS = 2_000_000;
 /** The page's keys. Any other gives way, because the edits exist nowhere else. */
-const ESSENTIAL_KEY = /^(outbox|pairing-path|queue-id|(session|predecessors):.*)$/;
+const ESSENTIAL_KEY = /^(outbox.*|pairing-path|queue-id|(session|predecessors):.*)$/;
 
 /** @type {Promise<Stores["outbox"][]> | null} */
 let cachedEdits = null;
@@ -26,6 +30,33 @@ export function isSecured({ deliveredMillis, receipts, isReplicated }) {
 
 /** Callers must not modify the result. */
 export async function readOutbox() {
+  const [edits, overflow] = [await readDatabaseEdits(), readOverflow().edits];
+  return overflow.length > 0 ? [...edits, ...overflow] : edits;
+}
+
+/** @returns {{nextSequence: number, edits: Stores["outbox"][]}} */
+function readOverflow() {
+  const text = localStorage[OVERFLOW_KEY];
+  return text ? JSON.parse(text) : { nextSequence: FIRST_OVERFLOW_SEQUENCE, edits: [] };
+}
+
+/** @param {OutboxChanges} changes of which those of the database are ignored */
+function writeOverflow({ added = [], replaced = [], deletedSequences = [] }) {
+  const { nextSequence, edits } = readOverflow();
+  if (edits.length + added.length === 0) return;
+  const replacements = new Map(replaced.map((edit) => [edit.sequence, edit]));
+  const deleted = new Set(deletedSequences);
+  const newEdits = [
+    ...edits.flatMap((edit) =>
+      deleted.has(edit.sequence) ? [] : (replacements.get(edit.sequence) ?? edit),
+    ),
+    ...added.map((edit, index) => ({ ...edit, sequence: nextSequence + index })),
+  ];
+  const overflow = { nextSequence: nextSequence + added.length, edits: newEdits };
+  writeEssentialValue(OVERFLOW_KEY, JSON.stringify(overflow));
+}
+
+async function readDatabaseEdits() {
   // A tab of version 0.2.0 does not announce its changes.
   const request = await runTransaction("outbox", "readonly", (store) => store.count());
   const candidate = cachedEdits;
@@ -36,31 +67,46 @@ export async function readOutbox() {
   }));
 }
 
-/**
- * Restores the edits that the outbox has lost, commits `action`, and backs up the result.
- * @param {(store: IDBObjectStore) => unknown} action
- */
-export function writeOutbox(action) {
+/** @param {OutboxChanges} changes */
+export function writeOutbox(changes) {
   return navigator.locks.request("outbox-store", async () => {
-    const isRestored = (await readValues("state", RESTORED_KEY)).length > 0;
-    const lostEdits = isRestored ? [] : await listLostEdits();
-    await runTransaction("outbox", "readwrite", (store) => {
-      lostEdits.forEach((edit) => store.add(edit));
-      action(store);
-    });
-    cachedEdits = null;
-    changeChannel.postMessage(null);
+    // No edit may precede one that has overflowed.
+    const isOverflowing = readOverflow().edits.some((edit) => !edit.error);
+    writeOverflow(isOverflowing ? changes : { ...changes, added: [] });
+    if (isOverflowing && changes.added) return;
     try {
-      await writeBackup();
-      if (!isRestored) await writeValue("state", 1, RESTORED_KEY);
+      await writeDatabase(changes);
     } catch (error) {
-      if (!isStorageFull(error)) throw error;
+      if (!changes.added || !isStorageFull(error)) throw error;
+      writeOverflow(changes);
     }
   });
 }
 
+/**
+ * Restores the edits that the database has lost, commits `changes`, and backs up the result.
+ * @param {OutboxChanges} changes
+ */
+async function writeDatabase({ added = [], replaced = [], deletedSequences = [] }) {
+  const isRestored = (await readValues("state", RESTORED_KEY)).length > 0;
+  const lostEdits = isRestored ? [] : await listLostEdits();
+  await runTransaction("outbox", "readwrite", (store) => {
+    [...lostEdits, ...added].forEach((edit) => store.add(edit));
+    replaced.forEach((edit) => edit.sequence < FIRST_OVERFLOW_SEQUENCE && store.put(edit));
+    deletedSequences.forEach((sequence) => store.delete(sequence));
+  });
+  cachedEdits = null;
+  changeChannel.postMessage(null);
+  try {
+    await writeBackup();
+    if (!isRestored) await writeValue("state", 1, RESTORED_KEY);
+  } catch (error) {
+    if (!isStorageFull(error)) throw error;
+  }
+}
+
 export function restoreOutbox() {
-  return writeOutbox(() => null);
+  return writeOutbox({});
 }
 
 async function listLostEdits() {
@@ -71,7 +117,7 @@ async function listLostEdits() {
 }
 
 async function writeBackup() {
-  const edits = (await readOutbox()).filter((edit) => edit.deliveryId && !isSecured(edit));
+  const edits = (await readDatabaseEdits()).filter((edit) => edit.deliveryId && !isSecured(edit));
   const texts = new Map();
   let characterCount = 0;
   // The edits that no member holds come first.

@@ -87,8 +87,7 @@ function addEditTime(edit) {
 async function storeMissingEditTimes() {
   const edits = (await readEdits()).filter((edit) => isPending(edit) && !edit.request.edited_at);
   try {
-    if (edits.length > 0)
-      await writeOutbox((store) => edits.forEach((edit) => store.put(addEditTime(edit))));
+    if (edits.length > 0) await writeOutbox({ replaced: edits.map(addEditTime) });
   } catch (error) {
     if (!isStorageFull(error)) throw error;
   }
@@ -100,14 +99,11 @@ export async function appendEdits(edits) {
     (await readEdits()).filter((edit) => edit.receipts),
     (edit) => edit.request.id,
   );
-  return writeOutbox((store) =>
-    edits.map((edit) =>
-      store.add({
-        ...addEditTime(linkOwnChanges(edit, retainedEdits)),
-        deliveryId: createDeliveryId(edit.request.id),
-      }),
-    ),
-  );
+  const added = edits.map((edit) => ({
+    ...addEditTime(linkOwnChanges(edit, retainedEdits)),
+    deliveryId: createDeliveryId(edit.request.id),
+  }));
+  return writeOutbox({ added });
 }
 
 /**
@@ -193,7 +189,7 @@ async function deliverEdit(edit) {
 async function storeOutcomes() {
   if (unstoredEdits.size === 0) return;
   try {
-    await writeOutbox((store) => unstoredEdits.forEach((edit) => store.put(edit)));
+    await writeOutbox({ replaced: [...unstoredEdits.values()] });
     unstoredEdits.clear();
     apiEvents.dispatchEvent(new Event("write"));
   } catch (error) {
@@ -204,7 +200,7 @@ async function storeOutcomes() {
 /** @param {number[]} sequences */
 export async function deleteEdits(sequences) {
   if (sequences.length === 0) return;
-  await writeOutbox((store) => sequences.forEach((sequence) => store.delete(sequence)));
+  await writeOutbox({ deletedSequences: sequences });
   sequences.forEach((sequence) => unstoredEdits.delete(sequence));
 }
 
@@ -214,12 +210,12 @@ export async function listDeliveredEdits() {
 
 /**
  * Resolves to the edits that neither the household nor the snapshot of `manifest` needs any more.
- * @param {Manifest} manifest
+ * @param {Manifest | null} manifest
  */
 export async function listReleasableEdits(manifest) {
-  const includedSequences = new Set(manifest.includedSequences);
+  const includedSequences = new Set(manifest?.includedSequences);
   return (await readEdits()).filter(
-    (edit) => isSecured(edit) && includedSequences.has(edit.sequence),
+    (edit) => isSecured(edit) && (!manifest || includedSequences.has(edit.sequence)),
   );
 }
 

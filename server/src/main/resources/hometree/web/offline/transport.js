@@ -3,6 +3,7 @@ import { ApiError, apiEvents, hasErrorCode, sendToDevice } from "../core/api.js"
 import { sleep } from "../core/tasks.js";
 import { isStorageFull } from "./database.js";
 import { buildAnnotationRequest, convertWrite } from "./edit-requests.js";
+import { applyQueuedEdits } from "./edited-details.js";
 import { recordUnqueuedWrite } from "./edit-receipts.js";
 import { requestStatus } from "./member-selection.js";
 import { appendEdits, deliverEdits, isPending, readEdits, sendEdit } from "./outbox.js";
@@ -36,11 +37,7 @@ export async function routeRequest(method, operation, options) {
   // Without storage the page still works online, and the sync reports the failure.
   const manifest = await loadManifest().catch(() => null);
   await firstStatus;
-  if (method !== "GET") {
-    return manifest
-      ? routeWrite(manifest, method, operation, options)
-      : sendUnqueuedWrite(method, operation, options);
-  }
+  if (method !== "GET") return routeWrite(manifest, method, operation, options);
   if (!manifest)
     return (
       (await readBeforeFirstSync(operation, options)) ?? routeRequest(method, operation, options)
@@ -78,29 +75,50 @@ async function probeDevice(options) {
 }
 
 /**
- * @param {Manifest} manifest
+ * Describes the entries of a write that the stored tree lacks.
+ * @type {EditedEntries}
+ */
+const liveEntries = {
+  async loadDetails(query) {
+    const details = await (await sendToDevice("GET", "stat", { query })).json();
+    return applyQueuedEdits(details, (await readEdits().catch(() => [])).filter(isPending));
+  },
+  findFolderDelivery: () => undefined,
+};
+
+/**
+ * @param {Manifest | null} manifest
  * @param {string} method
  * @param {string} operation
  * @param {RequestOptions} options
  */
 async function routeWrite(manifest, method, operation, options) {
-  const edits = await useLocalView((view) =>
-    convertWrite(view, `${method} ${operation}`, options),
-  ).catch((error) => {
-    // The device may have listed an entry that the stored tree cannot find by its ID.
-    if (connection.signal.aborted || !hasErrorCode(error, "unreachable")) throw error;
-    return null;
-  });
-  if (edits) {
-    if (manifest.isReadOnly)
-      throw new ApiError("forbidden", "this phone is paired for reading only");
-    try {
-      await appendEdits(edits);
-      return completeRequest(method, {});
-    } catch (error) {
-      if (!isStorageFull(error) || connection.signal.aborted) throw error;
-    }
+  const convert = (/** @type {EditedEntries} */ entries) =>
+    convertWrite(entries, `${method} ${operation}`, options);
+  const storedEdits =
+    manifest &&
+    (await useLocalView(convert).catch((error) => {
+      // The device may have listed an entry that the stored tree cannot find by its ID.
+      if (connection.signal.aborted || !hasErrorCode(error, "unreachable")) throw error;
+      return null;
+    }));
+  const edits = storedEdits ?? (await convert(liveEntries));
+  if (edits && manifest?.isReadOnly)
+    throw new ApiError("forbidden", "this phone is paired for reading only");
+  const isQueued =
+    edits &&
+    (await appendEdits(edits).then(
+      () => true,
+      (error) => {
+        // Without a stored tree, the browser may deny all storage.
+        if (manifest && (!isStorageFull(error) || connection.signal.aborted)) throw error;
+      },
+    ));
+  if (isQueued) {
+    if (!storedEdits) await deliverEdits().catch(() => null); // They then stay pending.
+    return completeRequest(method, {});
   }
+  if (!manifest) return sendUnqueuedWrite(method, operation, options);
   const { signal } = connection;
   if (signal.aborted) throw createOfflineError(manifest);
   const response = await sendUnqueuedWrite(method, operation, { ...options, signal });

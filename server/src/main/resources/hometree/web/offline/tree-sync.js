@@ -108,10 +108,12 @@ export function acceptOlderTree() {
 
 /** Deletes the edits that have reached a second member since the snapshot included them. */
 export async function releaseSecuredEdits() {
-  const manifest = await loadManifest();
-  const edits = manifest ? await listReleasableEdits(manifest) : [];
-  if (edits.length === 0) return;
-  await navigator.locks.request(SNAPSHOT_LOCK, () => releaseEdits(edits));
+  const listEdits = async () => listReleasableEdits(await loadManifest());
+  if ((await listEdits()).length === 0) return;
+  // A first snapshot that is being stored may lack them.
+  await navigator.locks.request(FIRST_SYNC_LOCK, { mode: "shared" }, () =>
+    navigator.locks.request(SNAPSHOT_LOCK, async () => releaseEdits(await listEdits())),
+  );
   notifyChange();
 }
 
