@@ -11,6 +11,7 @@ A scanner sees names, inodes, sizes, times and bytes, at the moments at which it
 | `cp f b; rm f; write f` | `cp f b`, and a save by rename | Same disks: a copy, and a new inode at `f` | `moveWithANewFileAndCopyWithASaveTagBothFiles` |
 | `inbox/f` is archived and replaced within 10 ms | `rsync --backup-dir` | Same calls | `importInTheClockTickOfAMoveTagsBothFiles` |
 | `ln f g`, and a save of `f`, before a scan has seen both names | `f` is archived as `g` and replaced without a vacancy: `ln f g; mv new f` | Same calls. Without notifications, `mv f g; write f` leaves the same disks too. That holds for `g` in another volume too | `renameAndUnscannedLinkWithASaveFollowTheInode` |
+| `f` has the scanned hard link `l`. `mv f r; write f`, and `r` is replaced by a copy before a scan | A save of `f` by rename, and `cp -p l r` | Same disks: `l` has the old inode, `r` a copy, `f` a new inode. On a watched volume the twin saves by keeping the original, which makes the same calls | `movedRotationAndSaveWithACopyOfAScannedLinkStayAtTheName` |
 | `rsync --backup-dir` of a top-level file | `mv f other; write f` | Same calls | `backupAndMoveToAnotherDirectoryFollowTheInode` |
 | `rsync --backup-dir` on FAT | A move, and a later import | Same disks: nothing dates either step | `backupByRsyncAndMoveWithoutCtimesFollowTheInode` |
 | `rmdir a/d; mkdir b/d`, perhaps with new files | A move of the empty `d`, and new files | Same calls, in either order within one scan | `movedAndNewDirectoryWithoutFilesMatchByName`, `PinnedDirectoryTest.pinOfAnEmptyDirectoryPassesToANewNamesake` |

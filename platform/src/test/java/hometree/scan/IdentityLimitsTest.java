@@ -46,6 +46,29 @@ class IdentityLimitsTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "moved")).containsExactly("a/moved", "b/moved");
   }
 
+  /** Both leave the link with the old inode, a copy of it, and a new inode at the name. */
+  @Test
+  void movedRotationAndSaveWithACopyOfAScannedLinkStayAtTheName() throws Exception {
+    runScript(
+        """
+        mkdir a b; echo first > a/saved; echo second > a/rotated
+        ln a/saved a/link1; ln a/rotated a/link2
+        """);
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/saved", "saved");
+    addTag(laptop, "a/rotated", "rotated");
+    runAndScan(
+        "true",
+        """
+        echo new version > new; mv new a/saved; cp -p a/link1 b/copy
+        mv a/rotated a/rotated.1; echo unrelated > a/rotated
+        cp -p a/rotated.1 b/moved; rm a/rotated.1
+        """);
+
+    assertThat(listTaggedPaths(laptop, "saved")).containsExactly("a/saved");
+    assertThat(listTaggedPaths(laptop, "rotated")).containsExactly("a/rotated");
+  }
+
   /** A rename is a link and an unlink, and leaves no other trace. */
   @Test
   void renameAndUnscannedLinkWithASaveFollowTheInode() throws Exception {
