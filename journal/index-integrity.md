@@ -65,3 +65,8 @@ Damage between a block's check and its read in the same task is found by the nex
 
 So new searches are two to three times faster, and pages and scattered local commits are slower by a third or more. A replicated backlog is one task, and was not timed.
 The next step is to verify a batch of rows per column instead of each value, and to let the apply thread rely on the row hashes that it already checks.
+
+## Refusals and deltas
+
+`FILES` seeds 330000017 and 330002044 and `DISKS` seed 330000755 failed with "no entry named" on a damaged index. The read had set the flag, and the API replaces such a refusal with `damaged_data`; the simulator's client did not.
+It now makes the same check. A phone's delta did lack it, because it is a POST: a damaged column of kinds reached the page. `DamagedDeltaTest` has both.

@@ -17,9 +17,7 @@ class DamagedDeltaTest extends PairedClientFixture {
   @Test
   void damagedBlockDoesNotReachThePage() throws IOException {
     // Unlike a name, the column of kinds is not covered by the hashes of the rows.
-    Object columns = device.node().getTree().getBackgroundView().getColumns();
-    ByteBuffer[] pages = (ByteBuffer[]) readField(readField(columns, "extensionCodes"), "pages");
-    pages[0].put(0, new byte[256]);
+    clearColumn("extensionCodes");
 
     TestClient.Reply reply = owner.send("POST", "/v1/offline/delta", "{}");
 
@@ -31,6 +29,20 @@ class DamagedDeltaTest extends PairedClientFixture {
     } else {
       assertThat(reply.getText()).containsAnyOf("damaged_data", "recovering");
     }
+  }
+
+  @Test
+  void damagedBlockDoesNotMakeAPathAbsent() {
+    clearColumn("nameHashes");
+
+    TestClient.Reply reply = owner.get("/v1/stat?path=" + STORY_FILE);
+
+    assertThat(reply.getText()).containsAnyOf("damaged_data", "recovering", "\"revision\"");
+  }
+
+  private void clearColumn(String name) {
+    Object columns = device.node().getTree().getBackgroundView().getColumns();
+    ((ByteBuffer[]) readField(readField(columns, name), "pages"))[0].put(0, new byte[256]);
   }
 
   private static Object readField(Object owner, String name) {

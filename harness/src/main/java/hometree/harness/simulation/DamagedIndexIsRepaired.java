@@ -4,6 +4,7 @@ import static hometree.harness.simulation.EventQueue.SECOND;
 
 import hometree.harness.Counters;
 import hometree.harness.InvariantViolation;
+import hometree.index.BlockVerifier;
 import hometree.index.DamagedIndexException;
 import hometree.index.RecordTable;
 import hometree.model.ErrorCode;
@@ -83,8 +84,14 @@ final class DamagedIndexIsRepaired {
 
   /** Sends a client's first request after the damage, which must not fail as an internal error. */
   private static void listTree(SimulatedProcess process) {
+    BlockVerifier verifier = process.indexDamage.replica.getSnapshot().getTable().getVerifier();
     try {
-      process.runBlockingTask(() -> new TreeWalk(process.tree.getView()));
+      try {
+        process.runBlockingTask(() -> new TreeWalk(process.tree.getView()));
+      } finally {
+        // As the API does before a refusal. Damage that no read has found explains nothing.
+        verifier.requireIntact();
+      }
     } catch (RuntimeException e) {
       if (!process.indexDamage.explainsFailure(e)) {
         throw new AssertionError(
