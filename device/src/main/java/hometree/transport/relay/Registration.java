@@ -1,5 +1,6 @@
 package hometree.transport.relay;
 
+import java.util.concurrent.locks.LockSupport;
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
 import hometree.transport.channel.Connection;
@@ -33,6 +34,7 @@ public final class Registration implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private static final int MAX_PENDING_ANSWER_COUNT = 64;
+  private static final Duration TRAFFIC_POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_DEVICE_COUNT = 1024;
 
   /** What the relay reports. No method may block, except {@link #serveSocket}. */
@@ -189,7 +191,7 @@ public final class Registration implements AutoCloseable {
 
   /**
    * Returns whether the relay forwards bytes: those of a call from this device to itself, within
-   * {@code baseTimeout} and six round trips, or those of any other data connection meanwhile.
+   * {@code baseTimeout} and six round trips, or those of other data connections with no pause of that length.
    */
   boolean testForwarding(Duration baseTimeout) {
     long startNanos = System.nanoTime();
@@ -203,7 +205,15 @@ public final class Registration implements AutoCloseable {
     } catch (IOException e) {
       LOG.debug("the test of relay {} has failed: {}", route.address(), e.toString());
     }
-    return dataSockets.hasReceivedSince(startNanos);
+    // Bytes that were queued before a fault may have arrived at the start of the test.
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    while (hasForwardedWithin(timeout)) {
+      if (System.nanoTime() - endNanos >= 0) {
+        return true;
+      }
+      LockSupport.parkNanos(TRAFFIC_POLL_INTERVAL.toNanos());
+    }
+    return false;
   }
 
   /** Returns whether a data connection has received bytes within {@code interval}. */

@@ -106,6 +106,10 @@ final class PathCondition {
     if (roundTripNanos < 0 || roundTripNanos > MAX_ROUND_TRIP_NANOS) {
       return false;
     }
+    // The baseline of a link that opened during congestion includes the queue, so losses count too.
+    if (unansweredCount >= MIN_UNANSWERED_COUNT && roundTripNanos > LONG_ROUND_TRIP_NANOS) {
+      delayedReplyNanos = nowNanos;
+    }
     unansweredCount = 0;
     if (reply.kind() == Kind.LARGE) {
       answeredLargeProbeSentNanos = reply.sentNanos();
