@@ -8,7 +8,6 @@
 - **Failed attempt.** With the WebDAV password derived from the process token, the test passed, and a password that a client had saved was refused after an ordinary restart. The device cannot tell the two requests apart.
 - **Fix on Linux.** `sock_diag` names the account of the client's socket in one query, where `/proc/net/tcp` lists every socket of the machine. The objection was `davfs2`, system services and forwarded ports.
   System accounts may therefore use the read-only password, and any other account is admitted once it redeems a sign-in link, which expires with the process. A socket that its process has closed reports user ID 0, so it counts as unknown.
-- **No fix for a planted script.** A page that the other user serves has the origin, the cookie and the account of the real page, and can send every request that it can. A browser that stays signed in across a restart, as the manual promises, therefore admits both.
-  Only a new host name at each start would separate them, and that is a sign-out.
+- **A planted script** was first thought to have no fix. See [the port of a stopped device](stopped-device-port.md#a-planted-script).
 - **Open.** macOS and Windows have no such check. Both have calls for it, which could not be run here.
 - **Test.** `StoppedPortTest`, which sends the credentials from other user IDs. Its predecessor required that a restart invalidate the password for the owner's own account too.

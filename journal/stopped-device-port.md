@@ -10,3 +10,19 @@
 | **Lock the byte whose offset is the bound port, and send a token that expires with the process** | Chosen. The lock prevents the connection. The token covers a kill between the check and the request, which `HttpURLConnection` repeats by itself |
 
 A browser or a WebDAV client can check neither, so its cookie or read-only password can still leak. Only TLS would prevent that.
+
+## A planted script
+
+That user can also serve a page or a service worker, which has the origin, the cookie and the account of the real page. We had concluded that a browser which stays signed in admits both. That holds only while the origin stays the same.
+
+| Option | Outcome |
+|---|---|
+| A new cookie at each start | The script reads the next sign-in link, or uses the next cookie |
+| `Clear-Site-Data` at the first request | It does not end an open tab |
+| A new port at each start | A planted page can register a worker on every port |
+| **A new host name at each start, and a redirect from the old ones** | Chosen. The name has 64 random bits, and is not in use before the process holds the port |
+
+At an old origin the cookie only obtains a redirect, and only for a navigation, whose target no script can read: a worker gets an opaque response, and a window is cross-origin. `Sec-Fetch-Site` tells browsers from other programs, which run no planted script and keep working.
+The cost: an open tab reloads after a restart, and the browser must resolve `*.localhost`, as Chromium and Firefox do themselves.
+
+On macOS and Windows the other user could follow the redirect with the collected cookie, so nothing changes there until their accounts are checked. `cases/access/planted_script_uses_session.py` plants a page and a worker in Chromium.

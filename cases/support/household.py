@@ -40,12 +40,12 @@ class Device:
             check=check,
         )
 
-    def start_process(self):
+    def start_process(self, *options):
         api_path = self.home / "api.json"
         api_path.unlink(missing_ok=True)
         with open(self.log_path, "ab") as log:
             self.process = subprocess.Popen(
-                ["./hometree", "serve", "--home", self.home, "--listen", "127.0.0.1:0", "--no-discovery"],
+                ["./hometree", "serve", "--home", self.home, "--listen", "127.0.0.1:0", "--no-discovery", *options],
                 env=self.environment,
                 stdout=log,
                 stderr=log,

@@ -171,7 +171,7 @@ class Phone:
         self.home_directory, self.device, self.session_id, self.page_url = home_directory, device, None, None
         self.profile_directory = home_directory / "profile"
         self.proxy = TcpProxy(lan_port)
-        self.host_rules = [f"MAP {HOST_NAME} 127.0.0.1:{self.proxy.port}", "EXCLUDE 127.0.0.1"]
+        self.host_rules = [f"MAP {HOST_NAME} 127.0.0.1:{self.proxy.port}", "EXCLUDE 127.0.0.1", "EXCLUDE *.localhost"]
         database = home_directory / ".pki/nssdb"
         database.mkdir(parents=True)
         (home_directory / "authority.crt").write_bytes(device.send_request("GET", "lan/authority.crt")[1])

@@ -21,6 +21,11 @@ import org.slf4j.LoggerFactory;
 final class Acceptor {
   static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Duration MEMBER_RECORD_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A restored owner that does not know the reader yet must answer it within P2's 3 s. */
+  private static final Duration STREAM_RECORD_TIMEOUT = Duration.ofMillis(300);
+
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
 
   /** Takes over a connection that may be served. */
@@ -115,7 +120,7 @@ final class Acceptor {
     }
     directory.offerStatements(hello.keyStatements());
     return hello.household().equals(household)
-        ? directory.awaitVerdict(device, hello.admissions())
+        ? directory.awaitVerdict(device, hello.admissions(), hello.purpose() == Hello.Purpose.STREAM ? STREAM_RECORD_TIMEOUT : MEMBER_RECORD_TIMEOUT)
         : Refusal.OTHER_HOUSEHOLD;
   }
 }

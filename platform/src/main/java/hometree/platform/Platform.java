@@ -126,6 +126,11 @@ public interface Platform {
     return new LimitedProgramRunner();
   }
 
+  /** Returns whether {@link #findClientAccount} works on this system. */
+  default boolean knowsClientAccounts() {
+    return false;
+  }
+
   /**
    * Returns who owns the end {@code client} of a connection, or null if the system does not tell.
    */

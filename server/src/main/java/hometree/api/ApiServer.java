@@ -2,6 +2,9 @@ package hometree.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.jspecify.annotations.Nullable;
+import hometree.api.access.BrowserOrigin;
+import hometree.platform.Platform;
 import hometree.api.access.Credential;
 import hometree.api.access.LocalAccounts;
 import hometree.api.access.LoginCodes;
@@ -73,6 +76,7 @@ public final class ApiServer implements AutoCloseable {
   private final Node node;
   private final HttpListener listener;
   private final String url;
+  private final @Nullable BrowserOrigin browserOrigin;
   private final Credential owner;
   private final RequestMetrics metrics = new RequestMetrics();
   private final ChangeSignal changes = new ChangeSignal();
@@ -88,6 +92,9 @@ public final class ApiServer implements AutoCloseable {
     listener = new HttpListener(address, null);
     url = "http://" + Address.of(address.getAddress(), listener.getPort());
     LoginCodes loginCodes = new LoginCodes(InstantSource.system());
+    // Without the accounts, another user could follow the redirect with a collected cookie.
+    browserOrigin = Platform.detectPlatform().knowsClientAccounts() ? new BrowserOrigin(loginCodes) : null;
+    String pageUrl = browserOrigin == null ? url : browserOrigin.formatUrl(listener.getPort());
     routes =
         Stream.<Endpoints>of(
                 new TreeEndpoints(node),
@@ -116,7 +123,7 @@ public final class ApiServer implements AutoCloseable {
                 new EventEndpoints(node, changes),
                 new MetricsEndpoints(node, metrics),
                 new LoginEndpoints(
-                    loginCodes, owner, url, new LocalAccounts(node.getStore())::admitAccount),
+                    loginCodes, owner, pageUrl, new LocalAccounts(node.getStore())::admitAccount),
                 new LanEndpoints(node.getTree(), lan, loginCodes),
                 new DeltaEndpoints(node),
                 new DeliveryEndpoints(node),
@@ -188,7 +195,7 @@ public final class ApiServer implements AutoCloseable {
     List<Credential> credentials =
         List.of(owner, processOwner, Credential.deriveReader(owner.token()));
     startListener(
-        listener, new RequestGuard(() -> credentials, new LocalAccounts(node.getStore())));
+        listener, new RequestGuard(() -> credentials, new LocalAccounts(node.getStore()), browserOrigin));
     addressFile.publishContent(
         listener.getPort(),
         Json.encodeObject(json -> {

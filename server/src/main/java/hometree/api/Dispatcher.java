@@ -1,5 +1,6 @@
 package hometree.api;
 
+import org.eclipse.jetty.http.HttpHeader;
 import hometree.api.access.CrossOriginRequests;
 import hometree.api.access.RequestGuard;
 import hometree.api.endpoint.RequestMetrics;
@@ -92,6 +93,13 @@ final class Dispatcher extends Handler.Abstract {
       Responses.addDefaultHeaders(response);
       if (CrossOriginRequests.isPreflight(request)) {
         response.setStatus(HttpStatus.NO_CONTENT_204);
+        callback.succeeded();
+        return true;
+      }
+      String redirect = guard.findRedirect(request);
+      if (redirect != null) {
+        response.setStatus(HttpStatus.SEE_OTHER_303);
+        response.getHeaders().put(HttpHeader.LOCATION, redirect);
         callback.succeeded();
         return true;
       }

@@ -47,6 +47,7 @@ class StoppedPortTest {
 
     assertThat(sendRequest(OTHER_UID, "PROPFIND /dav/", headers, "")).startsWith("HTTP/1.1 403");
     assertThat(sendRequest(OWN_UID, "PROPFIND /dav/", headers, "")).startsWith("HTTP/1.1 207");
+    assertThat(sendRequest(OWN_UID, "PROPFIND /dav/", headers + "Sec-Fetch-Site: same-origin\r\n", "")).contains("403", "page_outdated");
     assertThat(sendRequest(SERVICE_UID, "PROPFIND /dav/", headers, "")).startsWith("HTTP/1.1 207");
   }
 
@@ -73,8 +74,15 @@ class StoppedPortTest {
     assertThat(sendRequest(OTHER_UID, request, headers, "")).contains("403", "another account");
     assertThat(sendRequest(SERVICE_UID, request, headers, "")).startsWith("HTTP/1.1 403");
     assertThat(sendRequest(FAMILY_UID, request, headers, "")).startsWith("HTTP/1.1 200");
-    // Nothing tells the browser from a script that another account has left in it.
     assertThat(sendRequest(OWN_UID, request, headers, "")).startsWith("HTTP/1.1 200");
+
+    String scriptHeaders = headers + "Sec-Fetch-Site: same-origin\r\n";
+    assertThat(sendRequest(OWN_UID, request, scriptHeaders, "")).contains("403", "page_outdated");
+    String pageRequest = "GET " + cookie.group(2);
+    String navigationHeaders = scriptHeaders + "Sec-Fetch-Mode: navigate\r\n";
+    assertThat(sendRequest(OWN_UID, pageRequest, navigationHeaders, "")).contains("303", "code=");
+    assertThat(sendRequest(OWN_UID, pageRequest, scriptHeaders, "")).doesNotContain("code=");
+    assertThat(sendRequest(OTHER_UID, pageRequest, navigationHeaders, "")).startsWith("HTTP/1.1 403");
   }
 
   /** Returns the response to a process of the account {@code uid}. */

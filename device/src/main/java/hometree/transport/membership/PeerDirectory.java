@@ -25,7 +25,6 @@ public final class PeerDirectory {
    * The record of a device that has just joined is usually on its way. Waiting for it makes that
    * device recover from a peer that holds its enrolment.
    */
-  private static final Duration MEMBER_RECORD_TIMEOUT = Duration.ofSeconds(3);
 
   private static final int MAX_ADDRESS_COUNT = 24;
   private static final int MAX_DISCOVERED_COUNT = 4;
@@ -78,11 +77,11 @@ public final class PeerDirectory {
     notifyAll();
   }
 
-  /** Like {@link #authorizeDevice}, but waits briefly for the member record before it admits. */
-  public synchronized @Nullable Refusal awaitVerdict(DeviceId device, AdmissionChain chain)
+  /** Like {@link #authorizeDevice}, but first waits up to {@code timeout} for the member record. */
+  public synchronized @Nullable Refusal awaitVerdict(DeviceId device, AdmissionChain chain, Duration timeout)
       throws InterruptedException {
     if (!isAuthorized(device) && findRefusal(device, chain) == null) {
-      long deadline = System.nanoTime() + MEMBER_RECORD_TIMEOUT.toNanos();
+      long deadline = System.nanoTime() + timeout.toNanos();
       while (!membership.isListed(device) && deadline - System.nanoTime() > 0) {
         TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
       }

@@ -138,6 +138,11 @@ public final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public boolean knowsClientAccounts() {
+ return hasKnownSyscallNumbers();
+}
+
+  @Override
   public @Nullable LocalAccount findClientAccount(
       InetSocketAddress server, InetSocketAddress client) {
     return hasKnownSyscallNumbers() ? SocketOwners.findClientAccount(server, client) : null;

@@ -24,6 +24,7 @@ public final class RequestGuard {
   private final Supplier<List<Credential>> credentials;
   private final @Nullable Visitors visitors;
   private @Nullable LocalAccounts accounts;
+  private @Nullable BrowserOrigin browserOrigin;
 
   /**
    * The listener accepts exactly what {@code credentials} and {@code visitors} have at the time.
@@ -36,9 +37,10 @@ public final class RequestGuard {
   }
 
   /** Creates the guard of the loopback listener. */
-  public RequestGuard(Supplier<List<Credential>> credentials, LocalAccounts accounts) {
+  public RequestGuard(Supplier<List<Credential>> credentials, LocalAccounts accounts, @Nullable BrowserOrigin browserOrigin) {
     this(HostPolicy.LOOPBACK, credentials, null);
     this.accounts = accounts;
+    this.browserOrigin = browserOrigin;
   }
 
   /** Returns the percent-encoded path without the {@code /b/KEY} that a browser puts before it. */
@@ -68,6 +70,19 @@ public final class RequestGuard {
             "Origin \"" + origin + "\" is refused; only this device's own web page may call it");
       }
     }
+  }
+
+  /** Returns where to redirect a signed-in browser that loads the page at an outdated origin. */
+  public @Nullable String findRedirect(Request request) {
+    if (accounts == null || browserOrigin == null || !browserOrigin.isOutdatedNavigation(request) || !getRoutePath(request).equals("/")) {
+      return null;
+    }
+    Credential credential = findCredential(known -> hasCookie(request, known));
+    if (credential.role() != Route.Role.OWNER) {
+      return null;
+    }
+    accounts.requireAdmitted(request.getConnectionMetaData(), credential.role());
+    return browserOrigin.createSignInUrl(request, credential);
   }
 
   /**
@@ -109,6 +124,9 @@ public final class RequestGuard {
     }
     if (accounts != null && (role == Route.Role.READER || findToken(request, isWebDav) == null)) {
       accounts.requireAdmitted(request.getConnectionMetaData(), role);
+ if (browserOrigin != null) {
+ browserOrigin.requireCurrent(request);
+}
     }
     GrantPolicy.authorizeRoute(credential.grant(), route);
     request.setAttribute(Exchange.TOKEN_ATTRIBUTE, credential.token());

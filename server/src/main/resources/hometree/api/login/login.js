@@ -1,7 +1,10 @@
 // Exchanges the one-time code in the URL's fragment for a cookie, then opens the web page.
+// A redirect from an outdated address has the code in the query, and the page's view in the fragment.
 async function signIn() {
-  // The name of a view may follow the code.
-  const [code, view] = location.hash.slice(1).split("/");
+  const redirectCode = new URLSearchParams(location.search).get("code");
+  // The name of a view may follow a code in the fragment.
+  const [code, view] = redirectCode ? [redirectCode] : location.hash.slice(1).split("/");
+  const fragment = redirectCode ? location.hash : view && `#/${view}`;
   for (const section of document.querySelectorAll("section")) section.hidden = true;
   history.replaceState(null, "", location.pathname);
   try {
@@ -14,7 +17,7 @@ async function signIn() {
     flushCookieStore();
     if (location.protocol === "https:") storePairingPath(result.path);
     if (location.protocol === "http:" || (await installPage(result.path))) {
-      location.replace(view ? `${result.path}#/${view}` : result.path);
+      location.replace(result.path + (fragment ?? ""));
       return;
     }
     document.getElementById("message").textContent = "This phone is paired.";

@@ -16,6 +16,7 @@ import { openPairingLinkDialog } from "./pairing.js";
 export function createBanner() {
   const element = createElement("div", { id: "banner", role: "status" });
   let isBehind = false;
+  let hasReloaded = false;
   const renderBanner = () => updateChildren(element, createContent(isBehind));
 
   // The status does not say whether the session token is covered, so a checked read has to.
@@ -39,6 +40,10 @@ export function createBanner() {
   subscribe("status", () => {
     renderBanner();
     probeReplica();
+    if (liveState.errorCode === "page_outdated" && !hasReloaded) {
+      hasReloaded = true;
+      location.reload();
+    }
   });
   return element;
 }
@@ -53,6 +58,13 @@ function createContent(isBehind) {
         ? ["Get a pairing link under “Devices” on the computer.", describePendingEdits()]
         : "Run “hometree open” on the computer.",
       IS_PAIRED && createButton("Pair this phone", openPairingLinkDialog),
+    );
+  }
+  if (errorCode === "page_outdated") {
+    return createNotice(
+      "hometree has restarted",
+      "Copy any unsaved text, and then continue.",
+      createButton("Continue", () => location.reload()),
     );
   }
   const { manifest, refusedCount } = phoneState;
