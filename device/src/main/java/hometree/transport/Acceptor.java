@@ -120,7 +120,10 @@ final class Acceptor {
     }
     directory.offerStatements(hello.keyStatements());
     return hello.household().equals(household)
-        ? directory.awaitVerdict(device, hello.admissions(), hello.purpose() == Hello.Purpose.STREAM ? STREAM_RECORD_TIMEOUT : MEMBER_RECORD_TIMEOUT)
+        ? directory.awaitVerdict(
+            device,
+            hello.admissions(),
+            hello.purpose() == Hello.Purpose.STREAM ? STREAM_RECORD_TIMEOUT : MEMBER_RECORD_TIMEOUT)
         : Refusal.OTHER_HOUSEHOLD;
   }
 }

@@ -2,9 +2,7 @@ package hometree.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.jspecify.annotations.Nullable;
 import hometree.api.access.BrowserOrigin;
-import hometree.platform.Platform;
 import hometree.api.access.Credential;
 import hometree.api.access.LocalAccounts;
 import hometree.api.access.LoginCodes;
@@ -52,6 +50,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.node.Node;
 import hometree.node.StateDirectory;
+import hometree.platform.Platform;
 import hometree.runtime.SystemTaskRunner;
 import hometree.transport.address.Address;
 import hometree.webdav.WebDavEndpoints;
@@ -60,6 +59,7 @@ import java.nio.file.Files;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,7 +93,8 @@ public final class ApiServer implements AutoCloseable {
     url = "http://" + Address.of(address.getAddress(), listener.getPort());
     LoginCodes loginCodes = new LoginCodes(InstantSource.system());
     // Without the accounts, another user could follow the redirect with a collected cookie.
-    browserOrigin = Platform.detectPlatform().knowsClientAccounts() ? new BrowserOrigin(loginCodes) : null;
+    browserOrigin =
+        Platform.detectPlatform().knowsClientAccounts() ? new BrowserOrigin(loginCodes) : null;
     String pageUrl = browserOrigin == null ? url : browserOrigin.formatUrl(listener.getPort());
     routes =
         Stream.<Endpoints>of(
@@ -195,7 +196,8 @@ public final class ApiServer implements AutoCloseable {
     List<Credential> credentials =
         List.of(owner, processOwner, Credential.deriveReader(owner.token()));
     startListener(
-        listener, new RequestGuard(() -> credentials, new LocalAccounts(node.getStore()), browserOrigin));
+        listener,
+        new RequestGuard(() -> credentials, new LocalAccounts(node.getStore()), browserOrigin));
     addressFile.publishContent(
         listener.getPort(),
         Json.encodeObject(json -> {

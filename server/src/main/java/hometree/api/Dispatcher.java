@@ -1,6 +1,5 @@
 package hometree.api;
 
-import org.eclipse.jetty.http.HttpHeader;
 import hometree.api.access.CrossOriginRequests;
 import hometree.api.access.RequestGuard;
 import hometree.api.endpoint.RequestMetrics;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;

@@ -47,7 +47,9 @@ class StoppedPortTest {
 
     assertThat(sendRequest(OTHER_UID, "PROPFIND /dav/", headers, "")).startsWith("HTTP/1.1 403");
     assertThat(sendRequest(OWN_UID, "PROPFIND /dav/", headers, "")).startsWith("HTTP/1.1 207");
-    assertThat(sendRequest(OWN_UID, "PROPFIND /dav/", headers + "Sec-Fetch-Site: same-origin\r\n", "")).contains("403", "page_outdated");
+    assertThat(
+            sendRequest(OWN_UID, "PROPFIND /dav/", headers + "Sec-Fetch-Site: same-origin\r\n", ""))
+        .contains("403", "page_outdated");
     assertThat(sendRequest(SERVICE_UID, "PROPFIND /dav/", headers, "")).startsWith("HTTP/1.1 207");
   }
 
@@ -82,7 +84,8 @@ class StoppedPortTest {
     String navigationHeaders = scriptHeaders + "Sec-Fetch-Mode: navigate\r\n";
     assertThat(sendRequest(OWN_UID, pageRequest, navigationHeaders, "")).contains("303", "code=");
     assertThat(sendRequest(OWN_UID, pageRequest, scriptHeaders, "")).doesNotContain("code=");
-    assertThat(sendRequest(OTHER_UID, pageRequest, navigationHeaders, "")).startsWith("HTTP/1.1 403");
+    assertThat(sendRequest(OTHER_UID, pageRequest, navigationHeaders, ""))
+        .startsWith("HTTP/1.1 403");
   }
 
   /** Returns the response to a process of the account {@code uid}. */

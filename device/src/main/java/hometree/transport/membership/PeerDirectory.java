@@ -25,8 +25,8 @@ public final class PeerDirectory {
    * The record of a device that has just joined is usually on its way. Waiting for it makes that
    * device recover from a peer that holds its enrolment.
    */
-
   private static final int MAX_ADDRESS_COUNT = 24;
+
   private static final int MAX_DISCOVERED_COUNT = 4;
 
   private final DeviceId household;
@@ -78,8 +78,8 @@ public final class PeerDirectory {
   }
 
   /** Like {@link #authorizeDevice}, but first waits up to {@code timeout} for the member record. */
-  public synchronized @Nullable Refusal awaitVerdict(DeviceId device, AdmissionChain chain, Duration timeout)
-      throws InterruptedException {
+  public synchronized @Nullable Refusal awaitVerdict(
+      DeviceId device, AdmissionChain chain, Duration timeout) throws InterruptedException {
     if (!isAuthorized(device) && findRefusal(device, chain) == null) {
       long deadline = System.nanoTime() + timeout.toNanos();
       while (!membership.isListed(device) && deadline - System.nanoTime() > 0) {

@@ -1,6 +1,5 @@
 package hometree.transport.relay;
 
-import java.util.concurrent.locks.LockSupport;
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
 import hometree.transport.channel.Connection;
@@ -20,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -191,7 +191,8 @@ public final class Registration implements AutoCloseable {
 
   /**
    * Returns whether the relay forwards bytes: those of a call from this device to itself, within
-   * {@code baseTimeout} and six round trips, or those of other data connections with no pause of that length.
+   * {@code baseTimeout} and six round trips, or those of other data connections with no pause of
+   * that length.
    */
   boolean testForwarding(Duration baseTimeout) {
     long startNanos = System.nanoTime();

@@ -92,7 +92,8 @@ public final class ChromiumBrowser extends Browser {
       File binary, Path homeDirectory, String hostMapping, List<String> arguments) {
     List<String> allArguments = new ArrayList<>(arguments);
     allArguments.add("--user-data-dir=" + homeDirectory.resolve("profile"));
-    allArguments.add("--host-resolver-rules=MAP " + hostMapping + ", EXCLUDE *.localhost, MAP * ~NOTFOUND");
+    allArguments.add(
+        "--host-resolver-rules=MAP " + hostMapping + ", EXCLUDE *.localhost, MAP * ~NOTFOUND");
     allArguments.add("--no-proxy-server");
     return new ChromiumBrowser(
         binary,

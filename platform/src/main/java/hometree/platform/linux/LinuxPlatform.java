@@ -139,8 +139,8 @@ public final class LinuxPlatform implements Platform {
 
   @Override
   public boolean knowsClientAccounts() {
- return hasKnownSyscallNumbers();
-}
+    return hasKnownSyscallNumbers();
+  }
 
   @Override
   public @Nullable LocalAccount findClientAccount(

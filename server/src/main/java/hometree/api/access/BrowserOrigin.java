@@ -16,7 +16,8 @@ public final class BrowserOrigin {
   /** Browsers send it with every request, and scripts can neither set nor remove it. */
   private static final String SITE_HEADER = "Sec-Fetch-Site";
 
-  private final String host = HexFormat.of().toHexDigits(new SecureRandom().nextLong()) + ".localhost";
+  private final String host =
+      HexFormat.of().toHexDigits(new SecureRandom().nextLong()) + ".localhost";
   private final LoginCodes codes;
 
   public BrowserOrigin(LoginCodes codes) {
@@ -48,11 +49,14 @@ public final class BrowserOrigin {
    * navigation. The code is in the query, so that the browser keeps its fragment.
    */
   String createSignInUrl(Request request, Credential credential) {
-    return formatUrl(request.getHttpURI().getPort()) + "/login/?code=" + codes.createCode(credential);
+    return formatUrl(request.getHttpURI().getPort())
+        + "/login/?code="
+        + codes.createCode(credential);
   }
 
   private boolean isOutdated(Request request) {
 
-    return request.getHeaders().contains(SITE_HEADER) && !host.equalsIgnoreCase(request.getHttpURI().getHost());
+    return request.getHeaders().contains(SITE_HEADER)
+        && !host.equalsIgnoreCase(request.getHttpURI().getHost());
   }
 }

@@ -18,7 +18,9 @@ public record HostPolicy(
     String description, Predicate<InetAddress> allowsAddress, Predicate<String> allowsName) {
   public static final HostPolicy LOOPBACK =
       new HostPolicy(
-          "localhost or a loopback address", InetAddress::isLoopbackAddress, name -> ("." + name).endsWith(".localhost"));
+          "localhost or a loopback address",
+          InetAddress::isLoopbackAddress,
+          name -> ("." + name).endsWith(".localhost"));
 
   private static final int MAX_NAME_LENGTH = 253;
 

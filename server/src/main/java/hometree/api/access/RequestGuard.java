@@ -37,7 +37,10 @@ public final class RequestGuard {
   }
 
   /** Creates the guard of the loopback listener. */
-  public RequestGuard(Supplier<List<Credential>> credentials, LocalAccounts accounts, @Nullable BrowserOrigin browserOrigin) {
+  public RequestGuard(
+      Supplier<List<Credential>> credentials,
+      LocalAccounts accounts,
+      @Nullable BrowserOrigin browserOrigin) {
     this(HostPolicy.LOOPBACK, credentials, null);
     this.accounts = accounts;
     this.browserOrigin = browserOrigin;
@@ -74,7 +77,10 @@ public final class RequestGuard {
 
   /** Returns where to redirect a signed-in browser that loads the page at an outdated origin. */
   public @Nullable String findRedirect(Request request) {
-    if (accounts == null || browserOrigin == null || !browserOrigin.isOutdatedNavigation(request) || !getRoutePath(request).equals("/")) {
+    if (accounts == null
+        || browserOrigin == null
+        || !browserOrigin.isOutdatedNavigation(request)
+        || !getRoutePath(request).equals("/")) {
       return null;
     }
     Credential credential = findCredential(known -> hasCookie(request, known));
@@ -124,9 +130,9 @@ public final class RequestGuard {
     }
     if (accounts != null && (role == Route.Role.READER || findToken(request, isWebDav) == null)) {
       accounts.requireAdmitted(request.getConnectionMetaData(), role);
- if (browserOrigin != null) {
- browserOrigin.requireCurrent(request);
-}
+      if (browserOrigin != null) {
+        browserOrigin.requireCurrent(request);
+      }
     }
     GrantPolicy.authorizeRoute(credential.grant(), route);
     request.setAttribute(Exchange.TOKEN_ATTRIBUTE, credential.token());

@@ -45,7 +45,8 @@ public final class ResourceEndpoints implements Endpoints {
   public List<Route> getRoutes() {
     return List.of(
         createRoute("/*", exchange -> sendPageFile(exchange, PAGE_DIRECTORY)),
-        createRoute("/login/*", exchange -> sendPageFile(exchange, "/hometree/api")).withParameters("code"),
+        createRoute("/login/*", exchange -> sendPageFile(exchange, "/hometree/api"))
+            .withParameters("code"),
         createRoute(
             "/v1/openapi.yaml",
             exchange -> sendResource(exchange, "/hometree/api/openapi.yaml", "application/yaml")));
