@@ -46,3 +46,8 @@ A black hole does not demote its route by itself, because a path with a clamped 
 
 After a failed test, a new registration with a relay was not used until it had passed another, but it answered calls. A link could therefore sync a file whose owner had no route yet, and the read was refused at once
 (`cases/away/home_address_changes.py`, on a loaded machine). The first bytes of a call now count as a passed test.
+
+## A restored owner
+
+A read from an owner that had just been restored was once refused after 11 s. Five restores under 4,639 reads did not repeat it: the slowest refusal took 1.85 s. One late path was found by reading: an owner that did not know the reader
+held each stream's hello for 3 s, waiting for its member record, and only then said that it was behind. A stream now waits 0.3 s. Whether that was the cause is unknown.

@@ -13,8 +13,19 @@ dialable, so a read waited for the 60 s of a busy disk (`owner_moves_behind_nat.
 | The owner dials each stream on request (chosen) | Streams stay separate from the link, so a lost content packet delays no metadata. The content protocol is unchanged | A new stream costs a TCP and a TLS handshake, and the request queues behind metadata |
 | Streams multiplexed on one connection | No handshake per stream | Head-of-line blocking under loss, and flow control of its own |
 
-**Neither was measured, and multiplexing was not built.** The choice rests on the smaller change. The comparison on lossy links through a
-real NAT is still to be made. [Routes](routes.md#streams) has the cost of a new stream.
+`experiments/away/compare_streams.py` models both with real TLS, through kernel NAT under BBR, with the same window. Four readers fetch 48 thumbnails from a cold start, and then large files while the link is pinged.
+Three alternating runs on a busy machine; each cell has separate connections first, and multiplexing second.
+
+| | 30 ms, 20 Mbit/s, 1% loss | 100 ms, 20 Mbit/s | 300 ms, 5 Mbit/s, 2% loss |
+|---|---|---|---|
+| First thumbnail, s | 0.16–0.18; 0.04 | 0.45–0.46; 0.12–0.13 | 1.30; 0.37–0.38 |
+| All 48, s | 0.72–0.92; 0.55–0.67 | 1.93–1.95; 1.55 | 8.2–12.1; 6.0–7.5 |
+| Large files, Mbit/s | 17.0–18.5; 16.2–18.3 | 18.2–18.3; 18.4–18.5 | 2.7–3.4; 2.7–3.1 |
+| Median ping meanwhile, s | 0.05–0.06; 0.08–0.09 | 0.15–0.16; 0.16 | 0.30; 0.64–0.70 |
+| Slowest ping, s | 0.08–0.35; 0.14–0.39 | 0.16; 0.20–0.21 | 0.83–0.93; 1.06–2.09 |
+
+Multiplexing saves three round trips once in 110 s, and gains no throughput. Under loss it delays every change by half a round trip to a whole one, and its worst pause exceeds the 1.8 s after which a read is refused.
+Content must never delay metadata, so streams stay separate. A listing opens the first stream in advance.
 
 The direct dial is raced and not replaced, because on a home network half of all links are inbound although both directions work.
 

@@ -22,7 +22,7 @@ Liveness without a link comes from probes that members forward. They are not aut
 
 ## Streams
 
-Each stream stays a connection of its own; multiplexing was **not built or measured**. A new stream costs about four round trips on any route
+Each stream stays a connection of its own; [dial-back](dial-back.md) compares that with multiplexing. A new stream costs about four round trips on any route
 (0.45 to 0.75 s at 100 ms, 1.3 to 2.4 s at 300 ms with 2% loss), and a reused one costs one. Listing a directory opens one in advance, for the owner's report of its volumes.
 
 ## What failed

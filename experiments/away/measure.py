@@ -49,6 +49,19 @@ def delay_hotel(internet: Internet, round_trip_ms: int, loss_percent: float) -> 
     start_helper(fixture, namespace, "wirefilter", "-v", f"{directory}:tap://outer", *options)
 
 
+def add_link_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--round-trip-ms", type=int, default=100)
+    parser.add_argument("--loss-percent", type=float, default=0)
+    parser.add_argument("--mbit", type=int, default=20, help="the hotel's rate in each direction")
+
+
+def shape_hotel(internet: Internet, arguments: argparse.Namespace) -> None:
+    delay_hotel(internet, arguments.round_trip_ms, arguments.loss_percent)
+    internet.hotel.limit_uplink(arguments.mbit)
+    shaper = f"tc qdisc add dev hotel root tbf rate {arguments.mbit}mbit burst 64k latency 50ms"
+    run_command(*internet.namespace.command_prefix, *shaper.split())
+
+
 def measure_tcp(internet: Internet, site: Site, byte_count: int, is_upload: bool) -> float:
     """Returns the seconds in which a host of `site` connects to the public host and sends or receives the bytes."""
     host = away_support.create_namespace(internet.fixture)
@@ -129,19 +142,14 @@ def measure_backlog(internet: Internet, nas: Device, laptop: Device, name: str, 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("route", choices=["relay", "port"])
-    parser.add_argument("--round-trip-ms", type=int, default=100)
-    parser.add_argument("--loss-percent", type=float, default=0)
-    parser.add_argument("--mbit", type=int, default=20, help="the hotel's rate in each direction")
+    add_link_options(parser)
     parser.add_argument("--megabytes", type=int, default=40, help="the size of the large file")
     parser.add_argument("--files", type=int, default=300_000, help="the new files of each backlog")
     parser.add_argument("--rounds", type=int, default=3, help="the number of backlogs")
     arguments = parser.parse_args()
     with Fixture() as fixture:
         internet = Internet(fixture)
-        delay_hotel(internet, arguments.round_trip_ms, arguments.loss_percent)
-        internet.hotel.limit_uplink(arguments.mbit)
-        shaper = f"tc qdisc add dev hotel root tbf rate {arguments.mbit}mbit burst 64k latency 50ms"
-        run_command(*internet.namespace.command_prefix, *shaper.split())
+        shape_hotel(internet, arguments)
         nas = internet.home.start_device("nas", heap_size="1g")
         desktop = internet.home.start_device("desktop", nas, heap_size="1g")
         if arguments.route == "relay":
@@ -157,4 +165,5 @@ def main() -> None:
             wait_for_convergence(nas, desktop, laptop)
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -47,6 +47,11 @@ public final class TaskGroup implements Executor, AutoCloseable {
     executor.execute(() -> runTask(task));
   }
 
+  /** Returns the clock of {@link #schedule}. */
+  public long getMonotonicNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+
   /** Runs {@code task} after {@code delay}. */
   public synchronized TaskRunner.Timer schedule(Runnable task, Duration delay) {
     Object key = new Object();

@@ -1,25 +1,30 @@
 package hometree.content;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
-/** A point on the monotonic clock. */
-public record Deadline(long nanoTime) {
+/** A point on the monotonic clock {@code nanoClock}. */
+public record Deadline(long nanoTime, LongSupplier nanoClock) {
   public static Deadline after(Duration duration) {
-    return new Deadline(System.nanoTime() + duration.toNanos());
+    return new Deadline(System.nanoTime(), System::nanoTime).plus(duration);
+  }
+
+  public Deadline plus(Duration duration) {
+    return new Deadline(nanoTime + duration.toNanos(), nanoClock);
   }
 
   public boolean hasPassed() {
-    return System.nanoTime() - nanoTime >= 0;
+    return nanoClock.getAsLong() - nanoTime >= 0;
   }
 
   /** Returns the remaining time, at least 1 ms because sockets take zero as no timeout. */
   Duration getRemaining() {
-    return Duration.ofMillis(Math.max(1, (nanoTime - System.nanoTime()) / 1_000_000));
+    return Duration.ofMillis(Math.max(1, (nanoTime - nanoClock.getAsLong()) / 1_000_000));
   }
 
   /** Returns the later of this deadline and {@code duration} from now. */
   Deadline extendTo(Duration duration) {
-    Deadline other = after(duration);
+    Deadline other = new Deadline(nanoClock.getAsLong(), nanoClock).plus(duration);
     return other.nanoTime - nanoTime > 0 ? other : this;
   }
 }

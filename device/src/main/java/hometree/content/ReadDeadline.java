@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ public final class ReadDeadline {
   private static final Duration MIN_ANSWER_TIME =
       Protocol.REFUSAL_TIMEOUT.minus(Protocol.SILENCE_TIMEOUT);
 
+  private final LongSupplier nanoClock;
   private final long startNanos;
   private @Nullable Deadline holderDeadline;
 
@@ -27,24 +29,27 @@ public final class ReadDeadline {
    * #MIN_ANSWER_TIME} before a cached revision is served without its confirmation.
    */
   ReadDeadline(long arrivalNanos) {
-    long nowNanos = System.nanoTime();
+    nanoClock = System::nanoTime;
+    long nowNanos = nanoClock.getAsLong();
     long maxQueueingNanos = Protocol.SILENCE_TIMEOUT.minus(MIN_ANSWER_TIME).toNanos();
     startNanos = nowNanos - Math.min(nowNanos - arrivalNanos, maxQueueingNanos);
   }
 
-  private ReadDeadline(Duration elapsed) {
-    startNanos = System.nanoTime() - elapsed.toNanos();
+  /** Creates a deadline that started {@code elapsed} ago on {@code nanoClock}. */
+  public ReadDeadline(Duration elapsed, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    startNanos = nanoClock.getAsLong() - elapsed.toNanos();
   }
 
   /** Continues a read that has waited for {@code elapsed} and has received no content yet. */
   public static ReadDeadline resumeAfter(Duration elapsed) {
-    return new ReadDeadline(
+    return startBefore(
         Collections.min(List.of(elapsed, Protocol.REFUSAL_TIMEOUT.plus(MIN_ANSWER_TIME))));
   }
 
   /** Returns a deadline that started {@code elapsed} ago. */
   public static ReadDeadline startBefore(Duration elapsed) {
-    return new ReadDeadline(elapsed);
+    return new ReadDeadline(elapsed, System::nanoTime);
   }
 
   public static ReadDeadline startNow() {
@@ -57,22 +62,22 @@ public final class ReadDeadline {
 
   /** Returns until when a device that keeps answering may work on the read. */
   public Deadline getBusyDeadline() {
-    return new Deadline(startNanos + Protocol.BUSY_TIMEOUT.toNanos());
+    return new Deadline(startNanos + Protocol.BUSY_TIMEOUT.toNanos(), nanoClock);
   }
 
   public Duration getElapsed() {
-    return Duration.ofNanos(System.nanoTime() - startNanos);
+    return Duration.ofNanos(nanoClock.getAsLong() - startNanos);
   }
 
   /** Notes that a source is waiting for its disk. Any thread may call it. */
   public void recordHeartbeat() {
-    heartbeatNanos = System.nanoTime();
+    heartbeatNanos = nanoClock.getAsLong();
   }
 
   /** Returns how long the read has had neither bytes nor a heartbeat. Any thread may call it. */
   public Duration getProgressAge() {
     return Duration.ofNanos(
-        System.nanoTime() - Objects.requireNonNullElse(heartbeatNanos, startNanos));
+        nanoClock.getAsLong() - Objects.requireNonNullElse(heartbeatNanos, startNanos));
   }
 
   /** Returns how long the stream of a holder may be silent. */
@@ -92,7 +97,8 @@ public final class ReadDeadline {
   public Deadline getHolderDeadline() {
     if (holderDeadline == null) {
       holderDeadline =
-          new Deadline(startNanos + Protocol.REFUSAL_TIMEOUT.toNanos()).extendTo(MIN_ANSWER_TIME);
+          new Deadline(startNanos + Protocol.REFUSAL_TIMEOUT.toNanos(), nanoClock)
+              .extendTo(MIN_ANSWER_TIME);
     }
     return holderDeadline;
   }

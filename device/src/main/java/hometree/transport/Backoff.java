@@ -1,7 +1,8 @@
 package hometree.transport;
 
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * The delay between connection attempts is a twentieth of the outage so far, so that reconnection
@@ -15,10 +16,18 @@ final class Backoff {
 
   private static final int OUTAGE_DIVISOR = 20;
 
-  private long outageStartNanos = System.nanoTime();
+  private final LongSupplier nanoClock;
+  private final RandomGenerator random;
+  private long outageStartNanos;
+
+  Backoff(LongSupplier nanoClock, RandomGenerator random) {
+    this.nanoClock = nanoClock;
+    this.random = random;
+    outageStartNanos = nanoClock.getAsLong();
+  }
 
   void reset() {
-    outageStartNanos = System.nanoTime();
+    outageStartNanos = nanoClock.getAsLong();
   }
 
   /** Returns the next delay, with jitter, for a base delay of at least {@code minimum}. */
@@ -26,7 +35,8 @@ final class Backoff {
     long delayNanos =
         Math.max(
             minimum.toNanos(),
-            Math.min((System.nanoTime() - outageStartNanos) / OUTAGE_DIVISOR, MAX_DELAY.toNanos()));
-    return ThreadLocalRandom.current().nextLong(delayNanos / 2, delayNanos);
+            Math.min(
+                (nanoClock.getAsLong() - outageStartNanos) / OUTAGE_DIVISOR, MAX_DELAY.toNanos()));
+    return random.nextLong(delayNanos / 2, delayNanos);
   }
 }

@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -250,14 +251,34 @@ final class LinkManager implements RouteService.Links {
   private Redialer createRedialer(DeviceId device) {
     Peer peer = getPeer(device);
     return new Redialer(
-        peer,
+        peer::hasDirectLink,
         threads,
         () -> directory.getAddresses(device),
         this::computeMinRedialDelay,
-        (targets, connectListener) ->
-            establishLink(
-                peer,
-                dialer.connect(device, targets, Acceptor.HANDSHAKE_TIMEOUT, connectListener)));
+        (targets, connectListener) -> dialLink(peer, targets, connectListener),
+        new Random());
+  }
+
+  private void dialLink(Peer peer, List<Address> targets, Runnable connectListener)
+      throws IOException {
+    try {
+      establishLink(
+          peer,
+          dialer.connect(
+              peer.getId(),
+              targets,
+              Acceptor.HANDSHAKE_TIMEOUT,
+              () -> {
+                connectListener.run();
+                peer.markDialable();
+              }));
+    } catch (IOException e) {
+      peer.recordFailure(e);
+      if (!peer.isConnected()) {
+        peer.getFirstContact().complete(false);
+      }
+      throw e;
+    }
   }
 
   /** Returns whether this device has links, and none of them stays within a local network. */

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps dialing one peer while it has no direct link. Thread-safe, and no method blocks. */
@@ -32,10 +34,11 @@ final class Redialer {
   private static final class Attempt {
     final List<Address> addresses;
     final Trigger trigger;
-    final long startNanos = System.nanoTime();
+    final long startNanos;
     volatile boolean hasConnected;
 
-    Attempt(List<Address> addresses, Trigger trigger) {
+    Attempt(List<Address> addresses, Trigger trigger, long startNanos) {
+      this.startNanos = startNanos;
       this.addresses = addresses;
       this.trigger = trigger;
     }
@@ -53,12 +56,12 @@ final class Redialer {
     }
   }
 
-  private final Peer peer;
+  private final BooleanSupplier hasDirectLink;
   private final TaskGroup threads;
   private final Supplier<List<Address>> addressSupplier;
   private final Supplier<Duration> minDelaySupplier;
   private final Dial dial;
-  private final Backoff backoff = new Backoff();
+  private final Backoff backoff;
   private final List<Attempt> runningAttempts = new ArrayList<>();
   private TaskRunner.@Nullable Timer timer;
   private boolean enabled;
@@ -66,17 +69,20 @@ final class Redialer {
   /** The consecutive attempts that a probe has caused and that led to no stable link. */
   private int probeAttemptCount;
 
-  private long nextProbeAttemptNanos = System.nanoTime();
+  private long nextProbeAttemptNanos;
 
   /** {@code minDelaySupplier} returns the shortest interval between periodic attempts. */
   Redialer(
-      Peer peer,
+      BooleanSupplier hasDirectLink,
       TaskGroup threads,
       Supplier<List<Address>> addressSupplier,
       Supplier<Duration> minDelaySupplier,
-      Dial dial) {
+      Dial dial,
+      RandomGenerator random) {
+    backoff = new Backoff(threads::getMonotonicNanos, random);
+    nextProbeAttemptNanos = threads.getMonotonicNanos();
     this.minDelaySupplier = minDelaySupplier;
-    this.peer = peer;
+    this.hasDirectLink = hasDirectLink;
     this.threads = threads;
     this.addressSupplier = addressSupplier;
     this.dial = dial;
@@ -101,11 +107,11 @@ final class Redialer {
    * attempts doubles, because the sender may be a device that refuses this one.
    */
   synchronized void handleProbe(Address address) {
-    if (System.nanoTime() - nextProbeAttemptNanos >= 0
+    if (threads.getMonotonicNanos() - nextProbeAttemptNanos >= 0
         && startAttempt(List.of(address), Trigger.PROBE)) {
       double delayNanos = Math.scalb((double) Backoff.MIN_DELAY.toNanos(), probeAttemptCount++);
       nextProbeAttemptNanos =
-          System.nanoTime() + Math.min((long) delayNanos, Backoff.MAX_DELAY.toNanos());
+          threads.getMonotonicNanos() + Math.min((long) delayNanos, Backoff.MAX_DELAY.toNanos());
     }
   }
 
@@ -113,7 +119,7 @@ final class Redialer {
   synchronized void handleLinkEnd(boolean stable) {
     if (stable) {
       probeAttemptCount = 0;
-      nextProbeAttemptNanos = System.nanoTime();
+      nextProbeAttemptNanos = threads.getMonotonicNanos();
       dialNow();
     } else {
       scheduleAttempt(Backoff.MIN_DELAY);
@@ -121,9 +127,9 @@ final class Redialer {
   }
 
   private synchronized boolean startAttempt(List<Address> addresses, Trigger trigger) {
-    Attempt attempt = new Attempt(addresses, trigger);
+    Attempt attempt = new Attempt(addresses, trigger, threads.getMonotonicNanos());
     if (!enabled
-        || peer.hasDirectLink()
+        || hasDirectLink.getAsBoolean()
         || runningAttempts.stream().anyMatch(running -> running.covers(attempt))) {
       return false;
     }
@@ -135,17 +141,8 @@ final class Redialer {
   private void runAttempt(Attempt attempt) {
     Duration minimumDelay = Backoff.MIN_DELAY;
     try {
-      dial.run(
-          attempt.addresses,
-          () -> {
-            attempt.hasConnected = true;
-            peer.markDialable();
-          });
+      dial.run(attempt.addresses, () -> attempt.hasConnected = true);
     } catch (IOException e) {
-      peer.recordFailure(e);
-      if (!peer.isConnected()) {
-        peer.getFirstContact().complete(false);
-      }
       minimumDelay = e instanceof RefusedException ? MIN_DELAY_AFTER_REFUSAL : minimumDelay;
     } finally {
       synchronized (this) {
@@ -159,7 +156,7 @@ final class Redialer {
     if (timer != null) {
       timer.cancel();
     }
-    if (enabled && !peer.hasDirectLink()) {
+    if (enabled && !hasDirectLink.getAsBoolean()) {
       timer =
           threads.schedule(
               () -> startAttempt(addressSupplier.get(), Trigger.TIMER),

@@ -29,7 +29,7 @@ class CommandsIT {
 
   @Test
   void demoThroughRelaysSurvivesTheLossOfOne() throws IOException {
-    assertThat(runDemo("--devices 2 --files 100 --relays 2", 3))
+    assertThat(runDemo("--devices 2 --files 100 --relays 2", 4))
         .contains("All 2 devices had the same tree", "went through a relay")
         .contains("each laptop had read an uncached file");
   }

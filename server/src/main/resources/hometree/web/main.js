@@ -2,6 +2,7 @@
 import { createBrowsePage } from "./browse/browse-page.js";
 import { IS_PAIRED } from "./core/api.js";
 import { startLiveUpdates } from "./core/live.js";
+import { restoreTabState } from "./core/relocation.js";
 import { getRoute } from "./core/router.js";
 import { startOfflineSupport } from "./offline/background.js";
 import { PAGE_FACTORIES } from "./pages/index.js";
@@ -38,6 +39,7 @@ function showRoute() {
 
 function startPage() {
   if (IS_PAIRED) startOfflineSupport();
+  else restoreTabState();
   document.body.append(
     createSidebar(),
     createElement("div", { class: "workspace" }, createHeader(), createBanner(), main),

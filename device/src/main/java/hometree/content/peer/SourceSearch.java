@@ -208,9 +208,9 @@ public final class SourceSearch {
   }
 
   private boolean isHedgeDue(IdleTimeout timeout) {
-    long extraNanos =
-        timeout.getPathState() == PathState.CONGESTED ? CONGESTED_HEDGE_DELAY.toNanos() : 0;
-    return new Deadline(hedgeDeadline.nanoTime() + extraNanos).hasPassed();
+    return hedgeDeadline
+        .plus(timeout.getPathState() == PathState.CONGESTED ? CONGESTED_HEDGE_DELAY : Duration.ZERO)
+        .hasPassed();
   }
 
   private boolean isFallbackDue(ParallelRequests requests) {
@@ -223,7 +223,7 @@ public final class SourceSearch {
   /** The owner goes on waiting for a disk that counts as blocked, in case it is spinning up. */
   private boolean isOwnersDiskBlocked() {
     long dueNanos = deadline.getStartNanos() + Protocol.REFUSAL_TIMEOUT.toNanos();
-    return new Deadline(dueNanos).hasPassed()
+    return hasRefusalTimeoutPassed()
         && reachability.isReportedAbsent(file.volumeId(), owner, dueNanos);
   }
 
@@ -240,9 +240,11 @@ public final class SourceSearch {
 
   /** Returns whether the owner, whose transfer broke off, may yet reconnect at another address. */
   private boolean isReconnectionAwaited() {
-    return wasTransferInterrupted
-        && !isExcluded(owner)
-        && !new Deadline(deadline.getStartNanos() + Protocol.REFUSAL_TIMEOUT.toNanos()).hasPassed();
+    return wasTransferInterrupted && !isExcluded(owner) && !hasRefusalTimeoutPassed();
+  }
+
+  private boolean hasRefusalTimeoutPassed() {
+    return deadline.getElapsed().compareTo(Protocol.REFUSAL_TIMEOUT) >= 0;
   }
 
   private boolean isAwaited(Attempt attempt) {

@@ -107,7 +107,7 @@ final class PathCondition {
       return false;
     }
     // The baseline of a link that opened during congestion includes the queue, so losses count too.
-    if (unansweredCount >= MIN_UNANSWERED_COUNT && roundTripNanos > LONG_ROUND_TRIP_NANOS) {
+    if (unansweredCount > MIN_UNANSWERED_COUNT && roundTripNanos > LONG_ROUND_TRIP_NANOS) {
       delayedReplyNanos = nowNanos;
     }
     unansweredCount = 0;

@@ -2,9 +2,15 @@ package hometree.transport.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.content.ContentPeers;
 import hometree.content.PathState;
+import hometree.content.ReadDeadline;
+import hometree.content.peer.IdleTimeout;
+import hometree.content.peer.Protocol;
 import hometree.model.DeviceId;
 import hometree.transport.route.SimulatedNetwork.Node;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -32,6 +38,7 @@ class PathMonitorSimulationTest {
     Duration queueDelay = Duration.ZERO;
     Predicate<PathProbe> isDropped = _ -> false;
     Duration maxSilence = Duration.ZERO;
+    Duration silence = Duration.ZERO;
 
     Scenario(int seed) {
       random = new Random(seed);
@@ -51,7 +58,6 @@ class PathMonitorSimulationTest {
     void waitForOwner(Duration duration) {
       states.clear();
       maxSilence = Duration.ZERO;
-      Duration silence = Duration.ZERO;
       for (long count = duration.dividedBy(POLL_INTERVAL); count > 0; count--) {
         List<Route> routes = reader.router.rankRoutes(owner.id);
         monitors.get(reader.id).probeRoutes(owner.id, routes);
@@ -61,6 +67,35 @@ class PathMonitorSimulationTest {
             reader.answeredDevices.remove(owner.id) ? Duration.ZERO : silence.plus(POLL_INTERVAL);
         maxSilence = silence.compareTo(maxSilence) > 0 ? silence : maxSilence;
       }
+    }
+
+    /** Returns when a read that gets no content is refused, or {@code limit} if it still waits. */
+    Duration waitForRefusal(Duration limit, boolean passesTcpPings) {
+      ReadDeadline deadline = new ReadDeadline(Duration.ZERO, network::getMonotonicNanos);
+      IdleTimeout timeout =
+          new IdleTimeout(
+              createPeers(passesTcpPings), owner.id, deadline, Protocol.REFUSAL_TIMEOUT);
+      while (!timeout.isExceeded() && deadline.getElapsed().compareTo(limit) < 0) {
+        waitForOwner(POLL_INTERVAL);
+      }
+      return deadline.getElapsed();
+    }
+
+    private ContentPeers createPeers(boolean passesTcpPings) {
+      InvocationHandler handler =
+          (_, method, _) ->
+              switch (method.getName()) {
+                case "getSilence" -> passesTcpPings ? Duration.ZERO : silence;
+                case "getReplyAge" ->
+                    (passesTcpPings ? Duration.ZERO : silence)
+                        .plus(queueDelay)
+                        .plusNanos(4 * hopNanos);
+                case "getPathState" -> monitors.get(reader.id).getState(owner.id);
+                default -> throw new UnsupportedOperationException(method.getName());
+              };
+      return (ContentPeers)
+          Proxy.newProxyInstance(
+              ContentPeers.class.getClassLoader(), new Class<?>[] {ContentPeers.class}, handler);
     }
 
     private PathMonitor.Network createNetwork(Node sender) {
@@ -119,6 +154,24 @@ class PathMonitorSimulationTest {
       assertThat(scenario.maxSilence)
           .as("seed %d", seed)
           .isGreaterThanOrEqualTo(Duration.ofMillis(1800));
+    }
+  }
+
+  @Test
+  void readWaitsOutCongestionAndIsRefusedInTimeAfterACutOrInABlackHole() {
+    Duration limit = Duration.ofSeconds(20);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed);
+      scenario.queueDelay = Duration.ofMillis(scenario.random.nextInt(200, 500));
+      scenario.isDropped = _ -> scenario.random.nextDouble() < 0.2;
+      assertThat(scenario.waitForRefusal(limit, false)).as("seed %d", seed).isEqualTo(limit);
+
+      boolean isBlackHole = scenario.random.nextBoolean();
+      scenario.queueDelay = Duration.ZERO;
+      scenario.isDropped = probe -> !isBlackHole || probe.kind() == PathProbe.Kind.LARGE;
+      assertThat(scenario.waitForRefusal(limit, isBlackHole))
+          .as("seed %d", seed)
+          .isBetween(Protocol.REFUSAL_TIMEOUT, Duration.ofSeconds(3));
     }
   }
 

@@ -181,7 +181,8 @@ class CommandLineIT {
     assertThat(runCommand(nas, "status")).contains("ready", "laptop", "media");
     assertThat(runCommand(nas, "device", "list")).contains("this device", "laptop");
     assertThat(runCommand(nas, "verify")).contains("agree");
-    assertThat(runCommand(nas, "open", "--no-browser")).startsWith("http://127.0.0.1:");
+    assertThat(runCommand(nas, "open", "--no-browser"))
+        .containsPattern("^http://(\\w+\\.localhost|127\\.0\\.0\\.1):");
     assertThat(nas.getHomeDirectory().resolve("logs/hometree.0.log")).exists();
 
     CommandResult secondServe =

@@ -251,6 +251,7 @@ export function createBrowsePage(signal) {
       location.assign(buildPathLink(getParentPath(path)));
   });
   subscribe("change", () => requested?.window.reload(), signal);
+  addEventListener("relocate", savePosition, { signal });
   // A phone may discard a hidden tab without a `pagehide` event.
   document.addEventListener("visibilitychange", savePosition, { signal });
   signal.addEventListener("abort", () => {

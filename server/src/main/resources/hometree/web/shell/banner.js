@@ -2,6 +2,7 @@
 import { IS_PAIRED, apiEvents, hasErrorCode, sendJson, sendToDevice } from "../core/api.js";
 import { formatAge, formatBytes, formatCount } from "../core/format.js";
 import { liveState, notifyChange, subscribe } from "../core/live.js";
+import { reloadAtNewOrigin } from "../core/relocation.js";
 import { buildLink } from "../core/router.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { phoneState } from "../offline/background.js";
@@ -42,7 +43,7 @@ export function createBanner() {
     probeReplica();
     if (liveState.errorCode === "page_outdated" && !hasReloaded) {
       hasReloaded = true;
-      location.reload();
+      reloadAtNewOrigin();
     }
   });
   return element;
@@ -64,7 +65,7 @@ function createContent(isBehind) {
     return createNotice(
       "hometree has restarted",
       "Copy any unsaved text, and then continue.",
-      createButton("Continue", () => location.reload()),
+      createButton("Continue", reloadAtNewOrigin),
     );
   }
   const { manifest, refusedCount } = phoneState;
