@@ -24,7 +24,7 @@ Three alternating runs on a busy machine; each cell has separate connections fir
 | Median ping meanwhile, s | 0.05–0.06; 0.08–0.09 | 0.15–0.16; 0.16 | 0.30; 0.64–0.70 |
 | Slowest ping, s | 0.08–0.35; 0.14–0.39 | 0.16; 0.20–0.21 | 0.83–0.93; 1.06–2.09 |
 
-Multiplexing saves three round trips once in 110 s, and gains no throughput. Under loss it delays every change by half a round trip to a whole one, and its worst pause exceeds the 1.8 s after which a read is refused.
+Multiplexing saves three round trips once in 110 s, and gains no throughput. Under loss it delays the median change by about a round trip, and its worst pause exceeds the 1.8 s after which a read is refused.
 Content must never delay metadata, so streams stay separate. A listing opens the first stream in advance.
 
 The direct dial is raced and not replaced, because on a home network half of all links are inbound although both directions work.

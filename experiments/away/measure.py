@@ -15,6 +15,7 @@ import statistics
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 sys.path.insert(0, "cases/support")
 
@@ -112,16 +113,20 @@ def measure_reads(internet: Internet, owner: Device, laptop: Device, megabytes: 
     }
 
 
+def create_files(volume: Path, file_count: int) -> None:
+    for index in range(file_count):
+        if index % 200 == 0:
+            (directory := volume / f"album {index // 200}").mkdir(parents=True)
+        (directory / (os.urandom(6).hex() if index % 5 == 0 else f"IMG_{index}.txt")).touch()
+
+
 def measure_backlog(internet: Internet, nas: Device, laptop: Device, name: str, file_count: int) -> dict:
     def count_sent_bytes() -> int:
         return sum(peer["bytes_sent"] for peer in laptop.get_status()["peers"])
 
     laptop.call_api("POST", "sync/pause")
     volume = internet.fixture.root / name
-    for index in range(file_count):
-        if index % 200 == 0:
-            (directory := volume / f"album {index // 200}").mkdir(parents=True)
-        (directory / (os.urandom(6).hex() if index % 5 == 0 else f"IMG_{index}.txt")).touch()
+    create_files(volume, file_count)
     laptop.add_volume(volume)
     require_condition("the scan has ended", lambda: not laptop.get_status()["scanning"])
     expected_count, start_bytes = laptop.get_status()["file_count"], count_sent_bytes()
