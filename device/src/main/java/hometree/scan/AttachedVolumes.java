@@ -361,13 +361,16 @@ final class AttachedVolumes implements VolumeManager {
     requireRecovered();
     runCommands(targets, scanner -> scanner.rescan(acceptsDisk));
     for (VolumeScanner scanner : targets) {
-      if (scanner.getState() == State.FAILED) {
+      // A closed scanner fails its commands before its state says so.
+      if (scanner.isClosed() || scanner.getState() == State.FAILED) {
         List<VolumeScanner> current = listCurrentScanners(targets);
         // A moved drive or new options have replaced the scanner.
         if (current.size() == targets.size() && !current.contains(scanner)) {
           rescan(current, acceptsDisk);
           return;
         }
+      }
+      if (scanner.getState() == State.FAILED) {
         throw new HometreeException(
             STORAGE_FAILURE,
             "cannot scan " + scanner.getAttachment().root() + ": " + scanner.getMessage());

@@ -58,6 +58,10 @@ final class ScannerLoop {
     thread.close();
   }
 
+  boolean isClosed() {
+    return isClosing;
+  }
+
   /** Returns true at most once for each {@link #LONG_ITERATION} of one iteration. Thread-safe. */
   boolean pollLongIteration() {
     long sinceNanos = busySinceNanos.get();

@@ -250,6 +250,10 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     return getActivity().message();
   }
 
+  boolean isClosed() {
+    return loop.isClosed();
+  }
+
   String describeBlockedDisk() {
     return attachment.root() + " does not answer; check its drive or server";
   }
