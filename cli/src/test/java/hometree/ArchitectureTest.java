@@ -1,5 +1,10 @@
 package hometree;
 
+import hometree.store.LocalKey;
+import hometree.store.KeySpace;
+import java.util.HexFormat;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
@@ -101,6 +106,20 @@ class ArchitectureTest {
   void packagesOfALayerHaveNoCycle() {
     for (String layer : List.of("tree", "scan", "transport")) {
       slices().matching("hometree.(" + layer + "..)").should().beFreeOfCycles().check(PRODUCT);
+    }
+  }
+
+  @Test
+  void localKeysAreRegisteredAndDistinct() {
+    assertThat(Stream.of(LocalKey.values()).map(key -> HexFormat.of().formatHex(key.getKey()))).doesNotHaveDuplicates();
+    for (KeySpace space : List.of(KeySpace.SYNC, KeySpace.SCAN, KeySpace.CONTENT, KeySpace.NODE)) {
+      // These two probe and clear a whole space.
+      noClasses()
+          .that()
+          .haveNameNotMatching(".*\\.(LocalKey|KeySpace|BundleImport|StoreOpener)")
+          .should()
+          .accessField(KeySpace.class, space.name())
+          .check(PRODUCT);
     }
   }
 

@@ -1,5 +1,6 @@
 package hometree.sync;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
@@ -33,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Confirmations {
   private static final Logger LOG = LoggerFactory.getLogger(Confirmations.class);
-  private static final int KEY_TAG = 'c';
 
   private final Replica replica;
   private final StreamDirectory directory;
@@ -200,6 +200,6 @@ final class Confirmations {
   }
 
   private static ByteWriter startKey() {
-    return KeySpace.SYNC.startKey().writeByte(KEY_TAG);
+    return LocalKey.CONFIRMED_VECTOR.startKey();
   }
 }

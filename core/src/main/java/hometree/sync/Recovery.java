@@ -1,5 +1,6 @@
 package hometree.sync;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
@@ -54,9 +55,9 @@ final class Recovery {
 
   private static final State NEW = new AwaitingPeer(VersionVector.EMPTY, VersionVector.EMPTY);
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-  private static final byte[] KEY = KeySpace.SYNC.startKey().writeByte('r').toByteArray();
+  private static final byte[] KEY = LocalKey.RECOVERY_STATE.getKey();
   private static final byte[] BUNDLE_BASES_KEY =
-      KeySpace.SYNC.startKey().writeByte('b').toByteArray();
+      LocalKey.BUNDLE_BASES.getKey();
 
   /** Lets members announce changes that were travelling between them. */
   private static final long LOST_TARGET_DELAY_MILLIS = 5000;

@@ -1,5 +1,6 @@
 package hometree.sync;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SkewRelay {
   private static final Logger LOG = LoggerFactory.getLogger(SkewRelay.class);
-  private static final byte[] KEY = KeySpace.SYNC.startKey().writeByte('k').toByteArray();
+  private static final byte[] KEY = LocalKey.CLOCK_SKEWS.getKey();
 
   /** A smaller change of a measurement is latency, and is neither stored nor sent. */
   private static final long MIN_CHANGE_MILLIS = 10_000;

@@ -1,5 +1,6 @@
 package hometree.content;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.ErrorCode;
@@ -17,7 +18,7 @@ public record ContentSettings(long cacheBytes, long pinBudgetBytes) {
   public static final long UNLIMITED = Long.MAX_VALUE;
   public static final ContentSettings DEFAULT = new ContentSettings(5_000_000_000L, UNLIMITED);
 
-  private static final byte[] KEY = KeySpace.CONTENT.startKey().writeByte('s').toByteArray();
+  private static final byte[] KEY = LocalKey.CACHE_SETTINGS.getKey();
 
   public ContentSettings {
     if (cacheBytes < 0 || pinBudgetBytes < 0) {

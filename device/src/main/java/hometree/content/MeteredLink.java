@@ -1,5 +1,6 @@
 package hometree.content;
 
+import hometree.store.LocalKey;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.runtime.Job;
@@ -30,7 +31,7 @@ public final class MeteredLink {
   /** A person can mark a network as metered without any change of routes. */
   private static final Duration CHECK_INTERVAL = Duration.ofMinutes(5);
 
-  private static final byte[] KEY = KeySpace.CONTENT.startKey().writeByte('M').toByteArray();
+  private static final byte[] KEY = LocalKey.METERED_MODE.getKey();
 
   /** Names are stored. */
   public enum Mode {

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
@@ -38,6 +39,6 @@ public final class RescanInterval {
   }
 
   private static byte[] getKey(Id volume) {
-    return KeySpace.SCAN.startKey().writeByte('r').writeId(volume).toByteArray();
+    return LocalKey.RESCAN_TIME.startKey().writeId(volume).toByteArray();
   }
 }

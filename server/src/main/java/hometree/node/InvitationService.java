@@ -1,5 +1,6 @@
 package hometree.node;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.Household;
@@ -332,6 +333,6 @@ final class InvitationService {
   }
 
   private static ByteWriter startKey() {
-    return KeySpace.NODE.startKey().writeByte('i');
+    return LocalKey.INVITATION.startKey();
   }
 }

@@ -1,5 +1,6 @@
 package hometree.node;
 
+import hometree.store.LocalKey;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * the first sync, which can reduce the record of a file that has moved to a bare tombstone.
  */
 final class LegacyAnchors {
-  static final byte[] DONE_KEY = KeySpace.NODE.startKey().writeByte('l').toByteArray();
+  static final byte[] DONE_KEY = LocalKey.ANCHORS_MIGRATED.getKey();
   private static final int ENTRIES_PER_TRANSACTION = 2048;
 
   private LegacyAnchors() {}

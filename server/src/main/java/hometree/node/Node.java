@@ -263,7 +263,7 @@ public final class Node implements AutoCloseable {
     return directory;
   }
 
-  /** Returns the store, for device-local settings under {@code KeySpace.NODE}. */
+  /** Returns the store, for device-local settings under a {@code LocalKey}. */
   public KeyValueStore getStore() {
     return replica.getStore();
   }

@@ -1,5 +1,6 @@
 package hometree.node;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.ReplicaSnapshot;
@@ -41,7 +42,7 @@ public final class SessionGate {
   private static final long POLL_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final int MAX_REFUSED_ENTRY_COUNT = 4096;
-  private static final byte[] WAIVER_KEY = KeySpace.NODE.startKey().writeByte('w').toByteArray();
+  private static final byte[] WAIVER_KEY = LocalKey.STALE_WAIVER.getKey();
 
   private record IssuedToken(VersionVector vector, String text) {}
 

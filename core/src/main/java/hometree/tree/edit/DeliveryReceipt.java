@@ -1,5 +1,6 @@
 package hometree.tree.edit;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.index.DeliveredEdits;
 import hometree.index.DeliveredEdits.Range;
@@ -175,7 +176,7 @@ final class DeliveryReceipt {
   private LegacyReceipt readLegacyReceipt() {
     String queueId = delivery.id().queueId().toString();
     byte[] stored =
-        store.get(KeySpace.NODE.startKey().writeByte('q').writeString(queueId).toByteArray());
+        store.get(LocalKey.RECEIPT_OF_FORMAT_3.startKey().writeString(queueId).toByteArray());
     if (stored == null) {
       return new LegacyReceipt(0, List.of());
     }

@@ -1,5 +1,6 @@
 package hometree.content.peer;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.content.ListedFile;
@@ -104,6 +105,6 @@ public final class UnlistedRevisions {
   }
 
   private static ByteWriter startKey() {
-    return KeySpace.CONTENT.startKey().writeByte('u');
+    return LocalKey.UNLISTED_REVISION.startKey();
   }
 }

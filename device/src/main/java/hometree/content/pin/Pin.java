@@ -1,5 +1,6 @@
 package hometree.content.pin;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.ErrorCode;
@@ -21,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param thumbnailsOnly whether the thumbnails of photos and videos are kept instead of the files
  */
 record Pin(String entryId, String path, boolean thumbnailsOnly) {
-  private static final byte[] KEY = KeySpace.CONTENT.startKey().writeByte('e').toByteArray();
+  private static final byte[] KEY = LocalKey.PINS.getKey();
 
   /** Version 0.1.0 stored record IDs, which devices and groups lack. */
   private static final byte[] RECORD_PINS_KEY =
-      KeySpace.CONTENT.startKey().writeByte('p').toByteArray();
+      LocalKey.PINS_OF_FORMAT_1.getKey();
 
   static List<Pin> loadAll(KeyValueStore store, Supplier<TreeView> views) {
     byte[] value = store.get(KEY);

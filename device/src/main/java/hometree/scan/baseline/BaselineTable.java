@@ -2,6 +2,7 @@ package hometree.scan.baseline;
 
 import static hometree.scan.baseline.SlotIndex.NONE;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.IntColumn;
@@ -384,7 +385,7 @@ public final class BaselineTable {
   }
 
   private static ByteWriter startKey(Id volume) {
-    return KeySpace.SCAN.startKey().writeByte('b').writeId(volume);
+    return LocalKey.BASELINE.startKey().writeId(volume);
   }
 
   /** Visits each entry that has a baseline, without holding the lock during {@code action}. */

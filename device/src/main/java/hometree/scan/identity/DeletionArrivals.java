@@ -1,5 +1,6 @@
 package hometree.scan.identity;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
@@ -37,6 +38,6 @@ record DeletionArrivals(KeyValueStore store, Consumer<Consumer<Transaction>> edi
   }
 
   private static byte[] createKey(Id deletion) {
-    return KeySpace.SCAN.startKey().writeByte('t').writeId(deletion).toByteArray();
+    return LocalKey.DELETION_ARRIVAL.startKey().writeId(deletion).toByteArray();
   }
 }

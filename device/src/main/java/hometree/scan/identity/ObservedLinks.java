@@ -1,5 +1,6 @@
 package hometree.scan.identity;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
@@ -32,6 +33,6 @@ public final class ObservedLinks {
   }
 
   private static byte[] createKey(Id file) {
-    return KeySpace.SCAN.startKey().writeByte('l').writeId(file).toByteArray();
+    return LocalKey.OBSERVED_LINKS.startKey().writeId(file).toByteArray();
   }
 }

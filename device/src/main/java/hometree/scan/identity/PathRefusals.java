@@ -1,5 +1,6 @@
 package hometree.scan.identity;
 
+import hometree.store.LocalKey;
 import hometree.model.Id;
 import hometree.replica.Transaction;
 import hometree.store.KeySpace;
@@ -52,9 +53,7 @@ public record PathRefusals(KeyValueStore store, Consumer<Consumer<Transaction>> 
   }
 
   private static byte[] createKey(Id deletion, Id candidate) {
-    return KeySpace.SCAN
-        .startKey()
-        .writeByte('x')
+    return LocalKey.PATH_REFUSAL.startKey()
         .writeId(deletion)
         .writeId(candidate)
         .toByteArray();

@@ -1,5 +1,6 @@
 package hometree.scan.ignore;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.scan.disk.FileName;
@@ -47,7 +48,7 @@ record InheritedList(Id revision, List<Target> targets) {
 
   /** Returns the entry that makes a later {@code volume include} of {@code target} last. */
   Mutation createReceipt(Id volume, Target target) {
-    ByteWriter key = KeySpace.SCAN.startKey().writeByte('Y').writeId(volume).writeId(revision);
+    ByteWriter key = LocalKey.INHERITED_EXCLUSIONS.startKey().writeId(volume).writeId(revision);
     return new Mutation(key.writeLong(target.directory().identity()).toByteArray(), new byte[1]);
   }
 }

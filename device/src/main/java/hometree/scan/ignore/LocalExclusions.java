@@ -1,5 +1,6 @@
 package hometree.scan.ignore;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
@@ -72,6 +73,6 @@ final class LocalExclusions {
   }
 
   private static ByteWriter startKey() {
-    return KeySpace.SCAN.startKey().writeByte('X');
+    return LocalKey.LOCAL_EXCLUSIONS.startKey();
   }
 }

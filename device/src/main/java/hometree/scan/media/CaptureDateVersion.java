@@ -1,5 +1,6 @@
 package hometree.scan.media;
 
+import hometree.store.LocalKey;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.HouseholdZone;
@@ -43,7 +44,7 @@ final class CaptureDateVersion {
   }
 
   static byte[] getKey(Id volume) {
-    return KeySpace.SCAN.startKey().writeByte('d').writeId(volume).toByteArray();
+    return LocalKey.CAPTURE_DATES.startKey().writeId(volume).toByteArray();
   }
 
   /**

@@ -1,5 +1,6 @@
 package hometree.scan.media;
 
+import hometree.store.LocalKey;
 import hometree.model.Id;
 import hometree.store.KeySpace;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +19,7 @@ record SidecarState(Id directory, String name, long takenSeconds, List<Id> descr
   private static final String SEPARATOR = "/";
 
   static byte[] getKey(Id volume, Id sidecar) {
-    return KeySpace.SCAN.startKey().writeByte('d').writeId(volume).writeId(sidecar).toByteArray();
+    return LocalKey.CAPTURE_DATES.startKey().writeId(volume).writeId(sidecar).toByteArray();
   }
 
   static SidecarState decodeState(byte[] bytes) {

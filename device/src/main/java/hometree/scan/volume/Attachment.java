@@ -1,5 +1,6 @@
 package hometree.scan.volume;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
@@ -65,7 +66,7 @@ public record Attachment(Id volume, Path root, IgnoreOptions options) {
   }
 
   private static ByteWriter startKey() {
-    return KeySpace.SCAN.startKey().writeByte('a');
+    return LocalKey.ATTACHMENT.startKey();
   }
 
   private static IgnoreOptions decodeOptions(int flags) {

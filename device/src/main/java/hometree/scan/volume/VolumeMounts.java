@@ -1,5 +1,6 @@
 package hometree.scan.volume;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.replica.Replica;
@@ -192,7 +193,7 @@ public final class VolumeMounts {
   }
 
   static ByteWriter startKey(Id volume) {
-    return KeySpace.SCAN.startKey().writeByte('u').writeId(volume);
+    return LocalKey.VOLUME_MOUNTS.startKey().writeId(volume);
   }
 
   /** Returns whether the root had {@code mountId} when it was last examined. Thread-safe. */

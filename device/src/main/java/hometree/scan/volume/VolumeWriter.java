@@ -1,5 +1,6 @@
 package hometree.scan.volume;
 
+import hometree.store.LocalKey;
 import hometree.codec.BodyCodec;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
@@ -436,6 +437,6 @@ public final class VolumeWriter {
   }
 
   private byte[] createLastCommitKey() {
-    return KeySpace.SCAN.startKey().writeByte('w').writeId(volume).toByteArray();
+    return LocalKey.VOLUME_WRITER.startKey().writeId(volume).toByteArray();
   }
 }

@@ -1,5 +1,6 @@
 package hometree.transport.membership;
 
+import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
@@ -22,18 +23,18 @@ import org.slf4j.LoggerFactory;
 
 /** What the transport remembers across restarts. Thread-safe. */
 public final class TransportStore {
-  private static final byte[] PAUSED_KEY = KeySpace.NODE.startKey().writeByte('p').toByteArray();
-  private static final byte[] PORT_KEY = KeySpace.NODE.startKey().writeByte('s').toByteArray();
+  private static final byte[] PAUSED_KEY = LocalKey.SYNC_PAUSED.getKey();
+  private static final byte[] PORT_KEY = LocalKey.PEER_PORT.getKey();
 
   private static final byte[] RETIREMENT_KEY =
-      KeySpace.NODE.startKey().writeByte('r').toByteArray();
+      LocalKey.OWN_RETIREMENT.getKey();
 
   private static final byte[] MANUAL_ADDRESSES_KEY =
-      KeySpace.NODE.startKey().writeByte('A').toByteArray();
+      LocalKey.MANUAL_ADDRESSES.getKey();
   private static final byte[] INVITATION_RELAYS_KEY =
-      KeySpace.NODE.startKey().writeByte('R').toByteArray();
+      LocalKey.INVITATION_RELAYS.getKey();
 
-  private static final byte[] MAPPING_KEY = KeySpace.NODE.startKey().writeByte('M').toByteArray();
+  private static final byte[] MAPPING_KEY = LocalKey.PORT_MAPPING.getKey();
 
   /** An address that a person has given for a device. */
   private record ManualAddress(DeviceId device, Address address) {}
@@ -232,6 +233,6 @@ public final class TransportStore {
   }
 
   private static ByteWriter startContactKey() {
-    return KeySpace.NODE.startKey().writeByte('a');
+    return LocalKey.PEER_ADDRESSES.startKey();
   }
 }

@@ -1,5 +1,6 @@
 package hometree.api.access;
 
+import hometree.store.LocalKey;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
@@ -78,6 +79,6 @@ public final class LocalAccounts {
   }
 
   private static byte[] createKey(LocalAccount account) {
-    return KeySpace.NODE.startKey().writeByte('U').writeLong(account.id()).toByteArray();
+    return LocalKey.LOCAL_ACCOUNT.startKey().writeLong(account.id()).toByteArray();
   }
 }
