@@ -1,10 +1,5 @@
 package hometree;
 
-import hometree.store.LocalKey;
-import hometree.store.KeySpace;
-import java.util.HexFormat;
-import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
@@ -12,6 +7,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -23,13 +19,17 @@ import hometree.platform.LocalAccount;
 import hometree.platform.Platform;
 import hometree.platform.UserEnvironment;
 import hometree.platform.UserService;
+import hometree.store.KeySpace;
+import hometree.store.LocalKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Linker;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -111,7 +111,8 @@ class ArchitectureTest {
 
   @Test
   void localKeysAreRegisteredAndDistinct() {
-    assertThat(Stream.of(LocalKey.values()).map(key -> HexFormat.of().formatHex(key.getKey()))).doesNotHaveDuplicates();
+    assertThat(Stream.of(LocalKey.values()).map(key -> HexFormat.of().formatHex(key.getKey())))
+        .doesNotHaveDuplicates();
     for (KeySpace space : List.of(KeySpace.SYNC, KeySpace.SCAN, KeySpace.CONTENT, KeySpace.NODE)) {
       // These two probe and clear a whole space.
       noClasses()

@@ -3,8 +3,8 @@ package hometree.store;
 import hometree.codec.ByteWriter;
 
 /**
- * Every kind of key under which a device stores state that does not replicate. A key starts with the
- * prefix of its space and its tag, which are part of the stored format.
+ * Every kind of key under which a device stores state that does not replicate. A key starts with
+ * the prefix of its space and its tag, which are part of the stored format.
  */
 public enum LocalKey {
   BUNDLE_BASES(KeySpace.SYNC, 'b'),

@@ -1,6 +1,5 @@
 package hometree.sync;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
@@ -12,8 +11,8 @@ import hometree.model.VersionVector;
 import hometree.replica.Bundle;
 import hometree.replica.Replica;
 import hometree.replica.StreamDirectory;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import hometree.sync.peer.Message.Confirmed;
 import hometree.sync.peer.PeerVector;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package hometree.sync;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
@@ -10,9 +9,9 @@ import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.replica.Replica;
 import hometree.replica.SalvageScheduler;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,8 +55,7 @@ final class Recovery {
   private static final State NEW = new AwaitingPeer(VersionVector.EMPTY, VersionVector.EMPTY);
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final byte[] KEY = LocalKey.RECOVERY_STATE.getKey();
-  private static final byte[] BUNDLE_BASES_KEY =
-      LocalKey.BUNDLE_BASES.getKey();
+  private static final byte[] BUNDLE_BASES_KEY = LocalKey.BUNDLE_BASES.getKey();
 
   /** Lets members announce changes that were travelling between them. */
   private static final long LOST_TARGET_DELAY_MILLIS = 5000;

@@ -1,14 +1,13 @@
 package hometree.sync;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.replica.Replica;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import hometree.sync.peer.Message.Skew;
 import hometree.sync.peer.Message.Skews;
 import java.util.ArrayList;

@@ -1,12 +1,11 @@
 package hometree.content;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.LocalKey;
 
 /**
  * The disk limits of this device. Free disk space bounds both further.

@@ -1,13 +1,12 @@
 package hometree.content;
 
-import hometree.store.LocalKey;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.LocalKey;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;

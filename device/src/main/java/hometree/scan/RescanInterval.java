@@ -1,12 +1,11 @@
 package hometree.scan;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.scan.diff.ScanContext;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.LocalKey;
 import java.time.Duration;
 
 /** This device's setting for the time between two full scans of a volume. */

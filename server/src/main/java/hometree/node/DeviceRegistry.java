@@ -243,9 +243,13 @@ final class DeviceRegistry {
         .forEach(text -> revocations.addId(RevocationLog.Kind.STATEMENT, text));
   }
 
+  DeviceState getState() {
+    return DeviceState.of(engine, replica.getRollbackStatus(), isRetired());
+  }
+
   /** See {@link MembershipRecorder#repairRecords}. */
   void recordMissingRetirements() {
-    if (engine.isRecovering() || isRetired() || engine.getStatus().missingChanges() > 0) {
+    if (!getState().allows(Capability.RECORD) || engine.getStatus().missingChanges() > 0) {
       recorder.postponeRepairs();
     } else {
       recorder.repairRecords(identity);

@@ -1,6 +1,5 @@
 package hometree.node;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.Household;
@@ -11,8 +10,8 @@ import hometree.model.Member;
 import hometree.model.Sha256;
 import hometree.node.Identity.KnownMember;
 import hometree.replica.Replica;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import hometree.transport.Transport;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Claim;

@@ -1,6 +1,5 @@
 package hometree.node;
 
-import hometree.store.LocalKey;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
@@ -11,8 +10,8 @@ import hometree.model.Revision;
 import hometree.model.VersionVector;
 import hometree.replica.Futures;
 import hometree.replica.Replica;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import hometree.sync.SyncEngine;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.AnnotationWriter;

@@ -171,7 +171,7 @@ public final class Node implements AutoCloseable {
                 replica,
                 new SystemEnvironment(scheduler, firstView),
                 directory.getPath(),
-                engine::isRecovering,
+                () -> !allows(Capability.SCAN),
                 drives,
                 Platform.detectPlatform()::openVolume));
     managedVolumes =
@@ -187,7 +187,7 @@ public final class Node implements AutoCloseable {
                 replica,
                 tree,
                 volumes.getLocalFiles(),
-                () -> engine.isRecovering() || volumes.isScanning()));
+                () -> !allows(Capability.SCAN) || volumes.isScanning()));
     volumes.setDigestRequester(comparer::requestDigest);
     Path cacheDirectory = directory.getCachePath();
     content =
@@ -209,7 +209,7 @@ public final class Node implements AutoCloseable {
                 replica,
                 tree::getBackgroundView,
                 content,
-                engine::isRecovering,
+                () -> !allows(Capability.EVICT),
                 new PinHold(meteredLink, volumes.getLocalFiles())));
     backups =
         registerForClose(
@@ -220,7 +220,7 @@ public final class Node implements AutoCloseable {
                     content,
                     managedVolumes::findDirectory,
                     file -> !evictor.selectWithdrawn(List.of(file)).isEmpty(),
-                    () -> !engine.isRecovering() && !devices.isRetired(),
+                    () -> allows(Capability.RECORD),
                     meteredLink::isMetered,
                     scheduler,
                     InstantSource.system())));
@@ -323,7 +323,7 @@ public final class Node implements AutoCloseable {
   /** Never waits. */
   public NodeStatus getStatus() {
     // Read before the snapshot, so that "ready" and "not scanning" are true of that snapshot.
-    boolean recovering = engine.isRecovering();
+    boolean recovering = !allows(Capability.SERVE);
     boolean scanning = volumes.isScanning();
     ReplicaSnapshot snapshot = replica.getSnapshot();
     List<DeviceStatus> all = devices.listDevices();
@@ -370,6 +370,11 @@ public final class Node implements AutoCloseable {
   /** Like {@link #getSyncStatus}, after a round trip to each connected peer. */
   public SyncStatus probePeers() {
     return Futures.awaitResult(engine.probePeers());
+  }
+
+  /** Returns whether the current {@link DeviceState} has {@code capability}. Never waits. */
+  public boolean allows(Capability capability) {
+    return devices.getState().allows(capability);
   }
 
   /** Returns whether this device knows that it is retired, and therefore refuses changes. */
@@ -509,10 +514,11 @@ public final class Node implements AutoCloseable {
             name,
             WorkClass.MAINTENANCE,
             () -> {
-              if (engine.isRecovering()) {
+              DeviceState state = devices.getState();
+              if (state == DeviceState.RECOVERING) {
                 throw new CancellationException("the replica is recovering");
               }
-              if (!isRetired()) {
+              if (state.allows(Capability.RECORD)) {
                 work.run();
               }
             });

@@ -1,6 +1,5 @@
 package hometree.node;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.ReplicaSnapshot;
@@ -13,7 +12,7 @@ import hometree.model.VersionVector;
 import hometree.replica.Futures;
 import hometree.replica.Replica;
 import hometree.replica.RollbackStatus;
-import hometree.store.KeySpace;
+import hometree.store.LocalKey;
 import hometree.sync.SyncEngine;
 import java.time.Duration;
 import java.util.List;

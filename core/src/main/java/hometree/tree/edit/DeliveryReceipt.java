@@ -1,6 +1,5 @@
 package hometree.tree.edit;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.index.DeliveredEdits;
 import hometree.index.DeliveredEdits.Range;
@@ -14,8 +13,8 @@ import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.LocalKey;
 import hometree.tree.Delivery;
 import hometree.tree.DeliveryId;
 import hometree.tree.identity.Anchor;

@@ -1,6 +1,5 @@
 package hometree.content.peer;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.content.ListedFile;
@@ -11,8 +10,8 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.replica.Replica;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

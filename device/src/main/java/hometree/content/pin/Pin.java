@@ -1,13 +1,12 @@
 package hometree.content.pin;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.LocalKey;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import java.util.List;
@@ -25,8 +24,7 @@ record Pin(String entryId, String path, boolean thumbnailsOnly) {
   private static final byte[] KEY = LocalKey.PINS.getKey();
 
   /** Version 0.1.0 stored record IDs, which devices and groups lack. */
-  private static final byte[] RECORD_PINS_KEY =
-      LocalKey.PINS_OF_FORMAT_1.getKey();
+  private static final byte[] RECORD_PINS_KEY = LocalKey.PINS_OF_FORMAT_1.getKey();
 
   static List<Pin> loadAll(KeyValueStore store, Supplier<TreeView> views) {
     byte[] value = store.get(KEY);

@@ -2,7 +2,6 @@ package hometree.scan.baseline;
 
 import static hometree.scan.baseline.SlotIndex.NONE;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.IntColumn;
@@ -10,9 +9,9 @@ import hometree.index.LongColumn;
 import hometree.index.RecordTable;
 import hometree.model.Id;
 import hometree.replica.Replica;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;

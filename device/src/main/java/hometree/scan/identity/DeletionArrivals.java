@@ -1,13 +1,12 @@
 package hometree.scan.identity;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.replica.Transaction;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,10 @@
 package hometree.scan.identity;
 
-import hometree.store.LocalKey;
 import hometree.model.Id;
 import hometree.replica.Transaction;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.util.function.Consumer;
 
 /**
@@ -53,9 +52,6 @@ public record PathRefusals(KeyValueStore store, Consumer<Consumer<Transaction>> 
   }
 
   private static byte[] createKey(Id deletion, Id candidate) {
-    return LocalKey.PATH_REFUSAL.startKey()
-        .writeId(deletion)
-        .writeId(candidate)
-        .toByteArray();
+    return LocalKey.PATH_REFUSAL.startKey().writeId(deletion).writeId(candidate).toByteArray();
   }
 }

@@ -1,15 +1,14 @@
 package hometree.scan.ignore;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ExclusionList.Content;
 import hometree.scan.ignore.ExclusionList.Target;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

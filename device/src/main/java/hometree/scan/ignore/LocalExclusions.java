@@ -1,6 +1,5 @@
 package hometree.scan.ignore;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
@@ -9,8 +8,8 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ExclusionList.Content;
 import hometree.scan.ignore.ExclusionList.Target;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

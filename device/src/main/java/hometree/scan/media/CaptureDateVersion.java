@@ -1,6 +1,5 @@
 package hometree.scan.media;
 
-import hometree.store.LocalKey;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.HouseholdZone;
@@ -8,8 +7,8 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
 import hometree.scan.record.Records;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -1,8 +1,7 @@
 package hometree.scan.media;
 
-import hometree.store.LocalKey;
 import hometree.model.Id;
-import hometree.store.KeySpace;
+import hometree.store.LocalKey;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;

@@ -1,13 +1,12 @@
 package hometree.scan.volume;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.scan.status.IgnoreOptions;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package hometree.scan.volume;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.replica.Replica;
@@ -9,9 +8,9 @@ import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumeMount.Branch;
 import hometree.scan.disk.VolumePath;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package hometree.scan.volume;
 
-import hometree.store.LocalKey;
 import hometree.codec.BodyCodec;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
@@ -19,8 +18,8 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.status.ScanStoppedException;
 import hometree.scan.status.VolumeStatus.State;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.store.LocalKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,11 @@
 package hometree.transport.membership;
 
-import hometree.store.LocalKey;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
 import hometree.model.HometreeException;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.LocalKey;
 import hometree.transport.address.Address;
 import hometree.transport.address.MappingScope;
 import hometree.transport.relay.RelayUrl;
@@ -26,13 +25,10 @@ public final class TransportStore {
   private static final byte[] PAUSED_KEY = LocalKey.SYNC_PAUSED.getKey();
   private static final byte[] PORT_KEY = LocalKey.PEER_PORT.getKey();
 
-  private static final byte[] RETIREMENT_KEY =
-      LocalKey.OWN_RETIREMENT.getKey();
+  private static final byte[] RETIREMENT_KEY = LocalKey.OWN_RETIREMENT.getKey();
 
-  private static final byte[] MANUAL_ADDRESSES_KEY =
-      LocalKey.MANUAL_ADDRESSES.getKey();
-  private static final byte[] INVITATION_RELAYS_KEY =
-      LocalKey.INVITATION_RELAYS.getKey();
+  private static final byte[] MANUAL_ADDRESSES_KEY = LocalKey.MANUAL_ADDRESSES.getKey();
+  private static final byte[] INVITATION_RELAYS_KEY = LocalKey.INVITATION_RELAYS.getKey();
 
   private static final byte[] MAPPING_KEY = LocalKey.PORT_MAPPING.getKey();
 

@@ -1,13 +1,12 @@
 package hometree.api.access;
 
-import hometree.store.LocalKey;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.platform.LocalAccount;
 import hometree.platform.Platform;
-import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.LocalKey;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import org.eclipse.jetty.server.ConnectionMetaData;

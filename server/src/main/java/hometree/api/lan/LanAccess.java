@@ -11,6 +11,7 @@ import hometree.http.Grant;
 import hometree.http.HttpListener;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.node.Capability;
 import hometree.node.Node;
 import hometree.node.RevocationLog;
 import hometree.runtime.Job;
@@ -306,9 +307,7 @@ public final class LanAccess implements AutoCloseable {
 
   /** Tells the other members this device's listener, clients and received revocations. */
   private void tryPublishListener() {
-    if (node.isRetired()
-        || node.getStatus().recovering()
-        || node.getReplica().getRollbackStatus().isRestricted()) {
+    if (!node.allows(Capability.ADMIT)) {
       return;
     }
     Listening current = listening;
