@@ -1,6 +1,7 @@
 package hometree.transport;
 
 import hometree.codec.ByteWriter;
+import hometree.transport.address.RelayUrl;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.ConnectionRace;
 import hometree.transport.channel.MeteredSocket;
@@ -10,7 +11,6 @@ import hometree.transport.dial.Dialer;
 import hometree.transport.membership.Hello;
 import hometree.transport.membership.Invitation;
 import hometree.transport.relay.Registration;
-import hometree.transport.relay.RelayUrl;
 import hometree.transport.route.Route;
 import hometree.transport.tls.Tls;
 import java.io.IOException;

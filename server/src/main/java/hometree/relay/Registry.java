@@ -1,8 +1,8 @@
 package hometree.relay;
 
 import hometree.model.DeviceId;
+import hometree.transport.address.RelayToken;
 import hometree.transport.relay.RelayMessage;
-import hometree.transport.relay.RelayToken;
 import hometree.transport.relay.Ticket;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.transport.address.Address;
-import hometree.transport.relay.RelayUrl;
+import hometree.transport.address.RelayUrl;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;

@@ -8,7 +8,7 @@ import hometree.store.KeyValueStore;
 import hometree.store.LocalKey;
 import hometree.transport.address.Address;
 import hometree.transport.address.MappingScope;
-import hometree.transport.relay.RelayUrl;
+import hometree.transport.address.RelayUrl;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

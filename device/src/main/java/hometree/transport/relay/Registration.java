@@ -2,6 +2,7 @@ package hometree.transport.relay;
 
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
+import hometree.transport.address.RelayUrl;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;

@@ -2,6 +2,7 @@ package hometree.transport.relay;
 
 import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
+import hometree.transport.address.RelayUrl;
 import hometree.transport.channel.SocketRegistry;
 import hometree.transport.dial.Dialer;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
+import hometree.transport.address.RelayToken;
 import java.time.Duration;
 
 /** The frames of a control connection: a type byte and the fields, after a 4-byte length. */

@@ -3,6 +3,7 @@ package hometree.transport.relay;
 import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
 import hometree.model.Sha256;
+import hometree.transport.address.RelayUrl;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package hometree.transport.relay;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
+import hometree.transport.address.RelayToken;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.DeviceId;
 import hometree.transport.address.Address;
+import hometree.transport.address.RelayToken;
+import hometree.transport.address.RelayUrl;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

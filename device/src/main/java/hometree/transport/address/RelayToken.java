@@ -1,4 +1,4 @@
-package hometree.transport.relay;
+package hometree.transport.address;
 
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
@@ -19,15 +19,15 @@ public record RelayToken(long high, long low) {
     return read(new ByteReader(HexFormat.of().parseHex(hex)));
   }
 
-  static RelayToken read(ByteReader reader) {
+  public static RelayToken read(ByteReader reader) {
     return new RelayToken(reader.readLong(), reader.readLong());
   }
 
-  ByteWriter write(ByteWriter writer) {
+  public ByteWriter write(ByteWriter writer) {
     return writer.writeLong(high).writeLong(low);
   }
 
-  byte[] toBytes() {
+  public byte[] toBytes() {
     return write(new ByteWriter()).toByteArray();
   }
 

@@ -1,4 +1,4 @@
-package hometree.transport.relay;
+package hometree.transport.address;
 
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
@@ -6,7 +6,6 @@ import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.transport.address.Address;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
