@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.runtime.ManualTaskRunner;
 import hometree.runtime.Scheduler;
 import hometree.runtime.TaskGroup;
+import hometree.transport.address.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
