@@ -38,14 +38,17 @@ A black hole does not demote its route by itself, because a path with a clamped 
 
 - **No hedging at all under congestion.** A request that had taken a dead direct route waited 10 s for its dial. Congestion now adds 3 s to the hedge delay.
 - **Probing only the first route.** TCP's backoff demoted the direct route, and reads moved to a chain across the same congested uplink. The direct route is probed too, and a datagram's reply restores its rank.
-- **Five probes a second.** With about 30 connections behind a 13 KB queue, a reader heard none for 1.8 s. Once three are unanswered on a congested path, they follow every 25 ms.
+- **Five probes a second.** With about 30 connections behind a 13 KB queue, a reader heard none for 1.8 s. Once four are unanswered, they follow every 25 ms.
 - **The link's own round trip as the baseline.** A link that opened during congestion took the queue for its path. The baseline now carries over between the same two hosts.
 - **A second search for holders.** A holder that opened the file after 2.2 s and stalled started another search, and the refusal came at 3.5 s.
 
-## A link before its route
+## A link that outlives its registration
 
-After a failed test, a new registration with a relay was not used until it had passed another, but it answered calls. A link could therefore sync a file whose owner had no route yet, and the read was refused at once
-(`cases/away/home_address_changes.py`, on a loaded machine). The first bytes of a call now count as a passed test.
+`cases/away/home_address_changes.py` failed on loaded machines: a file was listed, and its owner had no route.
+
+- **A wrong guess.** After a failed test, a new registration answers calls before it is used, so a link can precede its route. That is possible, and the first bytes of a call now count as a passed test, but the case failed again.
+- **The cause.** If the NAS sends on its link first, it gets a reset and dials a new link with the old registration, whose control connection is dead too. The read's first probe ended that connection, and the link with it.
+  A call now pings the control connection, and a lost registration is renewed at once. `home_address_changes_before_edit.py` forces that order, in which 4 of 8 reads had failed.
 
 ## A restored owner
 

@@ -114,6 +114,9 @@ public final class Registration implements AutoCloseable {
     if (handle == null) {
       throw new IOException("the device is not registered with relay " + route.address());
     }
+    // After a change of the NAT's address, the call would work and the first probe would then end
+    // the control connection, and with it the call. This ping ends it first.
+    sendMessage(new RelayMessage.Ping());
     return call(handle, scope, TIMEOUT);
   }
 

@@ -23,6 +23,9 @@ final class RelayClient implements AutoCloseable {
   /** With jitter, it spreads the devices of a restarted relay over half of this time. */
   private static final long MAX_RETRY_MILLIS = 20_000;
 
+  /** Two processes with one key replace each other's registration, and must back off. */
+  private static final Duration MIN_AGE_FOR_PROMPT_RETRY = Duration.ofSeconds(2);
+
   /** It allows one retransmitted SYN. */
   private static final Duration RETEST_TIMEOUT = Duration.ofMillis(1200);
 
@@ -116,9 +119,12 @@ final class RelayClient implements AutoCloseable {
       while (sockets.isEnabled()) {
         long startNanos = System.nanoTime();
         wakeUps.drainPermits();
-        runRegistration();
-        boolean wasStable = System.nanoTime() - startNanos > RelaySelection.STABLE_AGE.toNanos();
-        delayMillis = wasStable ? MIN_RETRY_MILLIS : Math.min(2 * delayMillis, MAX_RETRY_MILLIS);
+        if (runRegistration()
+            && System.nanoTime() - startNanos > MIN_AGE_FOR_PROMPT_RETRY.toNanos()) {
+          delayMillis = MIN_RETRY_MILLIS / 2;
+          continue; // Reads are waiting, and a relay that is down fails the next attempt quickly.
+        }
+        delayMillis = Math.min(2 * delayMillis, MAX_RETRY_MILLIS);
         long jitteredMillis = ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis);
         if (!sockets.isEnabled() || wakeUps.tryAcquire(jitteredMillis, TimeUnit.MILLISECONDS)) {
           delayMillis = MIN_RETRY_MILLIS;
@@ -129,7 +135,8 @@ final class RelayClient implements AutoCloseable {
     }
   }
 
-  private void runRegistration() {
+  /** Returns whether the registration was in use when it ended. */
+  private boolean runRegistration() {
     Attempt attempt = new Attempt();
     String error;
     try (Registration next =
@@ -151,12 +158,18 @@ final class RelayClient implements AutoCloseable {
     }
     lastError = error;
     listener.handlePresenceChange();
+    return attempt.wasActive();
   }
 
   /** Orders the end of a registration against the end of its first test. */
   private final class Attempt {
     private boolean isFinished;
     private boolean hasFailedTest;
+    private boolean wasActive;
+
+    synchronized boolean wasActive() {
+      return wasActive;
+    }
 
     void runTest(Registration next) {
       boolean isForwarding = next.testForwarding(Registration.TIMEOUT.dividedBy(2));
@@ -181,6 +194,7 @@ final class RelayClient implements AutoCloseable {
         }
         registeredNanos = System.nanoTime();
         registration = next;
+        wasActive = true;
         lastError = null;
       }
       LOG.info("registered with {}", url);

@@ -10,10 +10,10 @@ import java.util.List;
 final class PathCondition {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(140).toNanos();
 
-  /** A full queue drops most packets, so unanswered probes of a congested path follow faster. */
+  /** A full queue drops most packets, so unanswered probes follow faster. */
   static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
 
-  private static final int MIN_UNANSWERED_COUNT = 3;
+  private static final int MIN_UNANSWERED_COUNT = 4;
   private static final int MAX_UNANSWERED_COUNT = 64;
 
   /** A reply is delayed if it is this late, and a quarter of the unloaded round trip. */
@@ -69,16 +69,13 @@ final class PathCondition {
   }
 
   /** Returns whether the next probe is due after {@link #RETRY_INTERVAL_NANOS}. */
-  boolean isRetrying(long nowNanos) {
-    return isBackoffExpected(nowNanos)
-        && unansweredCount >= MIN_UNANSWERED_COUNT
-        && unansweredCount < MAX_UNANSWERED_COUNT;
+  boolean isRetrying() {
+    return unansweredCount >= MIN_UNANSWERED_COUNT && unansweredCount < MAX_UNANSWERED_COUNT;
   }
 
   /** Returns the probes that the caller must send along {@code currentPath} now, in order. */
   List<Kind> claimProbes(List<DeviceId> currentPath, long nowNanos) {
-    if (nowNanos - probeSentNanos
-        < (isRetrying(nowNanos) ? RETRY_INTERVAL_NANOS : PROBE_INTERVAL_NANOS)) {
+    if (nowNanos - probeSentNanos < (isRetrying() ? RETRY_INTERVAL_NANOS : PROBE_INTERVAL_NANOS)) {
       return List.of();
     }
     probeSentNanos = nowNanos;
@@ -89,7 +86,7 @@ final class PathCondition {
             || (currentLossCount > 0 && currentLossCount < BLACK_HOLE_LOSS_COUNT)
             || nowNanos - largeProbeSentNanos >= LARGE_PROBE_INTERVAL_NANOS;
     // A full queue drops large packets first, so their loss would show nothing.
-    if (!isLargeDue || isCongested(nowNanos) || isRetrying(nowNanos)) {
+    if (!isLargeDue || isCongested(nowNanos) || isRetrying()) {
       return List.of(Kind.SMALL);
     }
     path = currentPath;

@@ -61,7 +61,7 @@ public final class PathMonitor {
     List<PathProbe.Kind> kinds;
     synchronized (this) {
       kinds = getCondition(device).claimProbes(path, nowNanos);
-      if (!kinds.isEmpty() && getCondition(device).isRetrying(nowNanos)) {
+      if (!kinds.isEmpty() && getCondition(device).isRetrying()) {
         var _ =
             clock.startTimer(
                 PathCondition.RETRY_INTERVAL_NANOS, () -> probeRoutes(device, rankedRoutes));
