@@ -13,6 +13,9 @@ The scanner's second observation has one too, and the host merges both alike. Wa
 A copy must fit the tree: its parent is live, its name is free, it closes no cycle, and a deleted directory is empty. Otherwise the change has depended on a destroyed one,
 and the scanner could take two files with one name for duplicates and join their annotations.
 
+Copying every disk change was too much. `DISKS` seed 330000641 showed a copy beside its original, which `MarkedVolumesHaveOneWriter` took for a second writer.
+Now only the changes before the last edit are copied, and that invariant knows a copy by its author, timestamp and value.
+
 **Tests.** `SalvageTest.salvagedFolderDoesNotPrecedeAnEarlierDiskChange`, `diskChangesAreSalvagedUnlessTheyContradictTheTree` and `deviceIsRecoveringUntilItsEditsAreSalvaged`.
 The tests of substitutes now damage the batch that records the file, since an intact one gets a copy.
 

@@ -1,6 +1,6 @@
 # Starting from an image of the index
 
-This replaces the decision in [index-rebuilt-at-start.md](index-rebuilt-at-start.md).
+[stored-index.md](stored-index.md) has since changed the files, the links, the verification and the format version. This replaces the decision in [index-rebuilt-at-start.md](index-rebuilt-at-start.md).
 
 **Problem.** At 3 million files the first page took 2.8 s on a laptop and 5 to 7 s on a phone, against a target of 2 s. On a
 busy machine a laptop listened after 4.7 to 9.5 s and had its first page 1.6 to 2.3 s later; a phone after 7 to 8 s, and 3 to 4 s

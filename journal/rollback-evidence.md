@@ -21,7 +21,8 @@ That left no evidence of the edits since the last change of access if the run en
 So the evidence must be on another disk before the acknowledgement: a request that has changed something now waits for the witness of every fixed volume (`rollbackAfterACrashIsDetectedIfItLosesOnlyTheLastEdit`).
 One volume would wake fewer disks, but nothing tells which of them a snapshot includes. The edit is pushed to the peers meanwhile. A device that is the only member skips this for ordinary edits.
 
-A disk that has not answered cannot be told from one that never will, and an edit must be accepted while a disk hangs. Any program therefore acknowledges at some point without that disk, here after 1 s, and the write follows when the disk answers.
+A disk that has not answered cannot be told from one that never will, and an edit must be accepted while a disk hangs. Any program therefore acknowledges at some point without that disk, here after 25 ms, and the write follows when the disk answers.
+The proof covers only a disk that never answers. For a slow or sleeping one, 25 ms was chosen in place of the first 1 s, so that no edit waits for a disk; a longer wait would detect more.
 Until then the disk equals one that was rolled back too, which is the case below. A change that only arrived from a peer was not acknowledged here and is not lost. A client that has seen it holds a token that names it.
 
 A device that provably lost changes also withholds its tree from local clients, if another member may have a newer one. Its own files stay readable by `/v1/content`, which checks them against the disk.

@@ -132,7 +132,7 @@ IDENTITY_FAULTS = {
     "revive-album-by-detaching": create_test_fault(
         "tree/edit/FolderSurvival.java", "if (isDetachment && !isCovered)", "if (false)", "AlbumPropertyTest"),
     "trust-damaged-pages": Fault(
-        "index/Page.java", "computeChecksum(appendedLength) == (int) appendedChecksum.getValue()", "true"),
+        "index/Page.java", "computeChecksum(start, byteCount) == expectedChecksum", "true"),
     "compact-without-verifying": create_test_fault(
         "replica/Replica.java", "compaction.verifySource(checkCancelled);", "", "IndexDamageTest"),
     "read-without-scrubbing": Fault(

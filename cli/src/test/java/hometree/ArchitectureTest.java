@@ -195,8 +195,8 @@ class ArchitectureTest {
         // Its thread is a shutdown hook.
         .doNotHaveSimpleName("UnicodeConsole")
         .and()
-        // They use parallel streams, once, before anything else runs.
-        .haveNameNotMatching(".*\\.(ImageReader|LinkLoader)")
+        // It uses a parallel stream, once, before anything else runs.
+        .doNotHaveSimpleName("ImageReader")
         .should()
         .accessTargetWhere(describeTarget("creates a thread", THREAD_SOURCE))
         .check(PRODUCT);

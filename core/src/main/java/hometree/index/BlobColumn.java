@@ -102,7 +102,7 @@ final class BlobColumn {
   }
 
   Stream<Page> streamPages() {
-    return Stream.concat(offsets.pageList.streamPages(), bytes.pageList.streamPages());
+    return Stream.concat(offsets.streamPages(), bytes.pageList.streamPages());
   }
 
   /** Writes the first {@code count} values. */

@@ -30,6 +30,9 @@ final class Dictionary {
   private volatile HashTable table;
   private volatile int size;
 
+  /** The number of strings that {@link #table} holds. */
+  private volatile int indexedCount;
+
   Dictionary(PageAllocator allocator, BlockVerifier verifier) {
     this.allocator = allocator;
     this.verifier = verifier;
@@ -88,20 +91,31 @@ final class Dictionary {
     } else {
       insertIndex(table, bytes, index);
     }
+    indexedCount = size;
     return index;
   }
 
-  void writeTo(ImageWriter image) {
-    int count = size;
-    image.fields.writeVarint(count);
+  /** Writes the strings, and returns their hash table for the {@link LinkLog}. */
+  LinkLog.Source writeTo(ImageWriter image) {
+    int count = indexedCount;
+    HashTable current = table;
+    image.fields.writeVarint(count).writeVarint(current.mask);
     values.writeTo(image, count);
+    // No probe sequence passes the slot of a later string.
+    return new LinkLog.Source(current.indexes, count, _ -> RecordTable.NONE);
   }
 
-  /** Fills this empty dictionary. */
-  void readFrom(ImageReader image) {
+  /** Fills this empty dictionary, except for the hash table that it returns. */
+  LinkLog.Source readFrom(ImageReader image) {
     size = image.fields.readCount(Integer.MAX_VALUE);
+    indexedCount = size;
+    table = new HashTable(table.indexes, image.fields.readCount(Integer.MAX_VALUE));
     values.readFrom(image, size);
-    rebuildTable();
+    return new LinkLog.Source(table.indexes, size, _ -> RecordTable.NONE);
+  }
+
+  LinkArray getHashTable() {
+    return table.indexes;
   }
 
   private void rebuildTable() {

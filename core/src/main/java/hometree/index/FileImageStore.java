@@ -2,7 +2,6 @@ package hometree.index;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,7 +9,6 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.runtime.PageMemory;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -19,8 +17,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
@@ -29,11 +32,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps an image in a directory, one file per page. A page is filled in anonymous memory. Once
+ * Keeps an image in a directory of {@link PageFile}s. A page is filled in anonymous memory. Once
  * full, it is <i>sealed</i>: written to its file, which then replaces that memory. The next image
  * does that, unless too many pages wait. See {@code journal/sealed-pages.md}.
  */
 public final class FileImageStore implements ImageStore {
+  public static final String MANIFEST_NAME = "manifest";
+
   private static final Logger LOG = LoggerFactory.getLogger(FileImageStore.class);
   private static final Cleaner CLEANER = Cleaner.create();
   private static final String PAGE_SUFFIX = ".page";
@@ -41,12 +46,15 @@ public final class FileImageStore implements ImageStore {
   /** An image is optional, so it leaves this much free space to the log. */
   private static final long MIN_FREE_BYTES = 256 << 20;
 
+  private static final int COPY_BYTES = 256 << 10;
+
   private final Path directory;
   private final Path manifestFile;
   private final OffHeapPageAllocator allocator;
   private final PageMemory memory;
   private final SealQueue sealQueue;
-  private volatile Set<Long> imagePageIds = Set.of();
+  private final Set<PageFile> files = Collections.newSetFromMap(new WeakHashMap<>());
+  private volatile Set<Long> imageFileIds = Set.of();
 
   /** Creates a store in {@code directory}, which is created if it is missing. */
   public FileImageStore(Path directory, OffHeapPageAllocator allocator) {
@@ -59,7 +67,7 @@ public final class FileImageStore implements ImageStore {
     this.memory = memory;
     sealQueue = new SealQueue(this::sealPage, sealExecutor);
     this.directory = directory;
-    this.manifestFile = directory.resolve("manifest");
+    this.manifestFile = directory.resolve(MANIFEST_NAME);
     this.allocator = allocator;
     try {
       Files.createDirectories(directory);
@@ -80,10 +88,18 @@ public final class FileImageStore implements ImageStore {
 
   @Override
   public Page allocateColumnPage(int byteCount) {
-    long id = ThreadLocalRandom.current().nextLong();
-    Page page = new Page(id, memory.allocateBuffer(byteCount));
-    CLEANER.register(page, () -> deletePageIfUnused(id));
-    return page;
+    long id = PageFile.getFileId(ThreadLocalRandom.current().nextLong());
+    PageFile file = createFile(id, byteCount);
+    CLEANER.register(file, () -> deleteFileIfUnused(id));
+    return file.allocatePage();
+  }
+
+  @Override
+  public Page allocateNextPage(Page previous) {
+    PageFile file = Objects.requireNonNull(previous.file);
+    return file.isFull()
+        ? allocateColumnPage(previous.getBuffer().capacity())
+        : file.allocatePage();
   }
 
   @Override
@@ -102,68 +118,70 @@ public final class FileImageStore implements ImageStore {
       if (directory.toFile().getUsableSpace() < MIN_FREE_BYTES) {
         throw new IOException("fewer than " + MIN_FREE_BYTES + " bytes are free");
       }
-      writeRange(page, start, end, sync);
+      Objects.requireNonNull(page.file).writePage(page, start, end, sync);
     } catch (IOException e) {
       throw createFailure(getPageFile(page.getId()), e);
     }
   }
 
   @Override
-  public Page readPage(long id, int byteCount) {
-    Path file = getPageFile(id);
-    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      if (channel.size() < byteCount) {
-        return new Page(id, readFully(channel, memory.allocateBuffer(byteCount)));
+  public List<Page> readPages(List<Long> ids, int byteCount, int lastPageLength) {
+    List<Page> pages = new ArrayList<>();
+    for (int start = 0; start < ids.size(); start += PageFile.PAGE_COUNT) {
+      int end = Math.min(ids.size(), start + PageFile.PAGE_COUNT);
+      try {
+        pages.addAll(
+            createFile(ids.get(start), byteCount)
+                .readPages(end - start, end == ids.size() ? lastPageLength : byteCount));
+      } catch (IOException e) {
+        throw createFailure(getPageFile(ids.get(start)), e);
       }
-      // A mapping reports a bad sector as SIGBUS. Reading the file first gives an IOException.
-      try (Arena arena = Arena.ofConfined()) {
-        readFully(channel, arena.allocate(byteCount).asByteBuffer());
-      }
-      return new Page(id, channel.map(FileChannel.MapMode.PRIVATE, 0, byteCount));
-    } catch (IOException e) {
-      throw createFailure(file, e);
+    }
+    return pages;
+  }
+
+  private PageFile createFile(long id, int pageBytes) {
+    PageFile file =
+        new PageFile(id, getPageFile(id), pageBytes, memory, !allocator.hasSmallPages());
+    synchronized (files) {
+      files.add(file);
+    }
+    return file;
+  }
+
+  private List<PageFile> listFiles() {
+    synchronized (files) {
+      return List.copyOf(files);
     }
   }
 
   /** On a full disk the page stays in anonymous memory, because listing must keep working. */
   private void sealPage(Page page) {
     try {
-      writeRange(page, 0, page.getBuffer().capacity(), /* sync= */ false);
+      Objects.requireNonNull(page.file)
+          .writePage(page, 0, page.getBuffer().capacity(), /* sync= */ false);
     } catch (IOException e) {
       LOG.debug("cannot seal {}: {}", getPageFile(page.getId()), e.toString());
     }
   }
 
-  /** Seals {@code page} if {@code end} is its capacity. */
-  private void writeRange(Page page, int start, int end, boolean sync) throws IOException {
-    Path file = getPageFile(page.getId());
-    synchronized (page.fileLock) {
-      try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-        // The file is shorter than expected if it was deleted while the device ran.
-        int offset = (int) Math.min(page.isSealed ? end : start, channel.size());
-        writeBuffer(channel.position(offset), page.getBuffer().slice(offset, end - offset), sync);
-      }
-      if (!page.isSealed && end == page.getBuffer().capacity()) {
-        memory.remapToFile(page.getBuffer(), file);
-        page.isSealed = true;
-      }
-    }
-  }
-
   @Override
-  public void writeManifest(byte[] manifest, Set<Long> pageIds, boolean sync) {
+  public void writeManifest(List<ByteBuffer> parts, Set<Long> pageIds, boolean sync) {
     Path temporary = directory.resolve("manifest.tmp");
     try {
       try (FileChannel channel = FileChannel.open(temporary, CREATE, TRUNCATE_EXISTING, WRITE)) {
-        writeBuffer(channel, ByteBuffer.wrap(manifest), sync);
+        for (ByteBuffer part : parts) {
+          writeBuffer(channel, part);
+        }
+        if (sync) {
+          channel.force(false);
+        }
       }
       Files.move(temporary, manifestFile, ATOMIC_MOVE);
     } catch (IOException e) {
       throw createFailure(manifestFile, e);
     }
-    Set<Long> previousPageIds = imagePageIds;
-    imagePageIds = pageIds;
-    previousPageIds.forEach(this::deletePageIfUnused);
+    retainPages(pageIds);
   }
 
   @Override
@@ -179,10 +197,17 @@ public final class FileImageStore implements ImageStore {
 
   @Override
   public void retainPages(Set<Long> pageIds) {
-    imagePageIds = pageIds;
-    Set<Path> retainedFiles = pageIds.stream().map(this::getPageFile).collect(Collectors.toSet());
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-      for (Path file : files) {
+    imageFileIds = collectFileIds(pageIds);
+    Set<Path> retainedFiles =
+        imageFileIds.stream().map(this::getPageFile).collect(Collectors.toSet());
+    // A column that is still in use writes its file again if a later image has it.
+    for (PageFile file : listFiles()) {
+      if (!imageFileIds.contains(file.getId())) {
+        file.forgetStoredPages();
+      }
+    }
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+      for (Path file : paths) {
         if (file.toString().endsWith(PAGE_SUFFIX) && !retainedFiles.contains(file)) {
           deleteFile(file);
         }
@@ -197,31 +222,24 @@ public final class FileImageStore implements ImageStore {
     deleteFile(manifestFile);
   }
 
-  private void deletePageIfUnused(long id) {
-    if (!imagePageIds.contains(id)) {
+  private static Set<Long> collectFileIds(Set<Long> pageIds) {
+    return pageIds.stream().map(PageFile::getFileId).collect(Collectors.toSet());
+  }
+
+  private void deleteFileIfUnused(long id) {
+    if (!imageFileIds.contains(id)) {
       deleteFile(getPageFile(id));
     }
   }
 
-  private Path getPageFile(long id) {
-    return directory.resolve(HexFormat.of().toHexDigits(id) + PAGE_SUFFIX);
+  private Path getPageFile(long pageId) {
+    return directory.resolve(HexFormat.of().toHexDigits(PageFile.getFileId(pageId)) + PAGE_SUFFIX);
   }
 
-  private static ByteBuffer readFully(FileChannel channel, ByteBuffer target) throws IOException {
-    int byteCount = 0;
-    while (target.hasRemaining() && byteCount >= 0) {
-      byteCount = channel.read(target);
-    }
-    return target.clear();
-  }
-
-  private static void writeBuffer(FileChannel channel, ByteBuffer bytes, boolean sync)
-      throws IOException {
-    while (bytes.hasRemaining()) {
-      channel.write(bytes);
-    }
-    if (sync) {
-      channel.force(false);
+  /** A channel copies a heap buffer to native memory, which its thread then keeps. */
+  private static void writeBuffer(FileChannel channel, ByteBuffer bytes) throws IOException {
+    for (int offset = 0; offset < bytes.limit(); ) {
+      offset += channel.write(bytes.slice(offset, Math.min(bytes.limit() - offset, COPY_BYTES)));
     }
   }
 

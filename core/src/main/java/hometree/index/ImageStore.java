@@ -1,5 +1,7 @@
 package hometree.index;
 
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,17 +18,23 @@ public interface ImageStore extends PageAllocator {
   /** Stores the bytes of {@code page} from {@code start} to {@code end}. */
   void writePage(Page page, int start, int end, boolean sync);
 
-  /** Returns a stored page, padded to {@code byteCount}. Writes to its buffer are not stored. */
-  Page readPage(long id, int byteCount);
+  /**
+   * Returns the stored pages of one column, each of {@code byteCount} bytes, of which the last has
+   * {@code lastPageLength} stored. Writes to their buffers are not stored.
+   */
+  List<Page> readPages(List<Long> ids, int byteCount, int lastPageLength);
 
   /**
-   * Replaces the manifest, then deletes the previous one's pages that are not in {@code pageIds}.
+   * Replaces the manifest with {@code parts}, then deletes the pages that are not in {@code
+   * pageIds}.
    */
-  void writeManifest(byte[] manifest, Set<Long> pageIds, boolean sync);
+  void writeManifest(List<ByteBuffer> parts, Set<Long> pageIds, boolean sync);
 
   byte @Nullable [] readManifest();
 
-  /** Deletes every stored page that is not in {@code pageIds}. Called before any allocation. */
+  /**
+   * Deletes every stored page that is not in {@code pageIds}. Called before any page is written.
+   */
   void retainPages(Set<Long> pageIds);
 
   void deleteManifest();

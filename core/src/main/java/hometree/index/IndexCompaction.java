@@ -21,6 +21,7 @@ public final class IndexCompaction {
   private final ReplicaSnapshot snapshot;
   private final RowMapping mapping;
   private final int[] rows = new int[BATCH_ROWS];
+  private int nextTombstoneRow;
   private int nextSourceRow;
 
   /** Prepares the copy of the table of {@code snapshot}, in time linear in its rows. */
@@ -67,21 +68,35 @@ public final class IndexCompaction {
   }
 
   private void copyRowsBefore(int endRow, Runnable checkCancelled) {
+    while (nextTombstoneRow < snapshot.getRowCount()) {
+      checkCancelled.run();
+      nextTombstoneRow = copyNextRows(nextTombstoneRow, snapshot.getRowCount(), true);
+    }
     while (nextSourceRow < endRow) {
       checkCancelled.run();
-      int count = 0;
-      for (; nextSourceRow < endRow && count < BATCH_ROWS; nextSourceRow++) {
-        if (mapping.isRetained(nextSourceRow)) {
-          rows[count++] = nextSourceRow;
-        }
-      }
-      copyBatch(count);
+      nextSourceRow = copyNextRows(nextSourceRow, endRow, false);
     }
   }
 
-  private void copyBatch(int count) {
+  /** Copies one batch of tombstones or of retained rows, and returns the row at which it ends. */
+  private int copyNextRows(int startRow, int endRow, boolean areTombstones) {
+    int count = 0;
+    int row = startRow;
+    for (; row < endRow && count < BATCH_ROWS; row++) {
+      if (areTombstones ? mapping.isTombstone(row) : mapping.isRetained(row)) {
+        rows[count++] = row;
+      }
+    }
+    copyBatch(count, areTombstones);
+    return row;
+  }
+
+  private void copyBatch(int count, boolean areTombstones) {
     RowBlock<RecordState> block = new RowBlock<>(source.catalog, List.of(), count);
     source.readWinners(rows, count, block);
+    for (int index = 0; areTombstones && index < count; index++) {
+      block.revisionHashes[index] &= RecordTable.SHORT_HASH_MASK;
+    }
     RowBlock<RecordState> histories = encodeHistories(count);
     int historyIndex = 0;
     for (int index = 0; index < count; index++) {
@@ -94,9 +109,9 @@ public final class IndexCompaction {
       }
       int previous = row < snapshot.getRowCount() ? NONE : source.getPreviousRow(row);
       target.linkRow(
-          mapping.countRetainedBefore(row),
+          mapping.mapRow(row),
           source.getRecord(row),
-          previous == NONE ? NONE : mapping.countRetainedBefore(previous),
+          previous == NONE ? NONE : mapping.mapRow(previous),
           source.getParentRecord(row),
           (int) block.flags[index]);
     }

@@ -1,24 +1,25 @@
 package hometree.index;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.JarURLConnection;
-import java.net.URLConnection;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.zip.ZipEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores one snapshot of an index, so that a start can map it instead of rebuilding it.
  *
  * <p>Columns are append-only, so a snapshot is a prefix of each, and a later image of the same
- * table only adds bytes. The manifest has the checksum of every page's prefix, so correctness
- * depends on no order of writes. Link arrays change in place; they are recomputed, not stored.
+ * table only adds bytes. The manifest has the checksum of every block of each prefix, so
+ * correctness depends on no order of writes. Link arrays change in place, and are stored in a
+ * {@link LinkLog}.
  */
 public final class IndexImage {
-  /** Changes with the code and the Unicode tables that define the columns. */
-  static final String BUILD_ID = computeBuildId();
+  /**
+   * Must grow with each change to the bytes of an image, derived columns included: {@code
+   * ImageFormatTest} fails otherwise.
+   */
+  private static final int FORMAT_VERSION = 1;
+
+  /** The runtime's Unicode tables also define columns. */
+  static final String FORMAT = FORMAT_VERSION + " on Java " + Runtime.version().feature();
 
   private IndexImage() {}
 
@@ -30,6 +31,7 @@ public final class IndexImage {
    */
   public static void writeImage(
       ImageStore store, ReplicaSnapshot snapshot, BooleanSupplier shouldSync) {
+    ReadEpochs.startEpoch();
     ImageWriter image = new ImageWriter(store, snapshot.getTable(), shouldSync);
     snapshot.writeTo(image);
     image.commit();
@@ -38,34 +40,19 @@ public final class IndexImage {
   /**
    * Returns the stored index, or null if there is none, and deletes the pages that it does not use.
    *
-   * @throws hometree.model.HometreeException if it is unreadable, damaged or from another build
+   * @throws hometree.model.HometreeException if it is unreadable, damaged or of another format
    */
   public static @Nullable IndexWriter readImage(ImageStore store) {
     byte[] manifest = store.readManifest();
     if (manifest == null) {
       return null;
     }
+    ReadEpochs.startEpoch();
     ImageReader image = new ImageReader(store, manifest);
-    store.retainPages(image.getPageIds());
     IndexWriter index = new IndexWriter(store);
     index.readFrom(image);
-    image.fields.expectEnd();
+    index.hasUnverifiedPages = !image.verifyPages();
+    store.retainPages(image.getPageIds());
     return index;
-  }
-
-  /** Not from the class's code source, which has no location once an AOT cache has been moved. */
-  private static String computeBuildId() {
-    try {
-      URLConnection code =
-          Objects.requireNonNull(IndexImage.class.getResource("IndexImage.class")).openConnection();
-      // Packaging gives every release's jar the same modification time.
-      long version =
-          code instanceof JarURLConnection jar
-              ? jar.getJarFile().stream().mapToLong(ZipEntry::getCrc).sum()
-              : code.getLastModified();
-      return Runtime.version() + " " + version;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -38,20 +38,32 @@ public final class IndexWriter {
   /** The losers and histories that were written again with a new row of their record. */
   private long repeatedBytes;
 
+  /** The compact tombstones at the start of the table, and those that were appended since. */
+  private int packedTombstoneCount;
+
+  private int looseTombstoneCount;
+
   private long leafHashSum;
   private FingerprintCorrection fingerprints = new FingerprintCorrection(0);
 
   /** Shared by consecutive snapshots until a record of the household changes. */
   private AtomicReference<@Nullable Household> householdCache = new AtomicReference<>();
 
+  boolean hasUnverifiedPages;
+
   public IndexWriter(PageAllocator allocator) {
     catalog = new RecordCatalog(allocator);
     table = new RecordTable(allocator, catalog);
   }
 
+  /** Returns whether this index was read from an image without verifying all of it. */
+  public boolean hasUnverifiedPages() {
+    return hasUnverifiedPages;
+  }
+
   /**
    * Returns the number of rows that newer rows have replaced, plus the equivalent of the other data
-   * that a compaction drops.
+   * that a compaction drops or packs.
    */
   public int getGarbageRowCount() {
     long derivedBytes =
@@ -62,9 +74,21 @@ public final class IndexWriter {
         rowCount
             - catalog.getRecordCount()
             + 1
+            + looseTombstoneCount
             + (repeatedBytes + derivedBytes) / BYTES_PER_GARBAGE_ROW,
         Integer.MIN_VALUE,
         Integer.MAX_VALUE);
+  }
+
+  public int getLooseTombstoneCount() {
+    return looseTombstoneCount;
+  }
+
+  /**
+   * Returns the number of records without the tombstones, which take a tenth of a row if packed.
+   */
+  public int getCompactedRowCount() {
+    return catalog.getRecordCount() - looseTombstoneCount - packedTombstoneCount / 10 * 9;
   }
 
   /** Returns the highest applied sequence number of {@code stream}, or 0. */
@@ -160,7 +184,9 @@ public final class IndexWriter {
             catalog.getRecordCount(),
             fileCount,
             leafHashSum,
-            fingerprints.computeSum(table)),
+            fingerprints.computeSum(table),
+            packedTombstoneCount,
+            looseTombstoneCount),
         liveRows.freeze(),
         conflictedRows.freeze(),
         positions.freeze(),
@@ -182,6 +208,8 @@ public final class IndexWriter {
     table = compaction.target;
     repeatedBytes = 0;
     rowCount = mapping.countRetainedBefore(rowCount);
+    packedTombstoneCount = mapping.getTombstoneCount();
+    looseTombstoneCount = 0;
     liveRows = liveRows.mapRows(mapping);
     conflictedRows = conflictedRows.mapRows(mapping);
     return true;
@@ -190,7 +218,8 @@ public final class IndexWriter {
   /** Fills this empty index with the snapshot that {@link ReplicaSnapshot#writeTo} wrote. */
   void readFrom(ImageReader image) {
     ByteReader fields = image.fields;
-    for (long remaining = fields.readVarint(); remaining > 0; remaining--) {
+    int streamCount = fields.readCount(Integer.MAX_VALUE);
+    for (int remaining = streamCount; remaining > 0; remaining--) {
       StreamHeader header = fields.readStreamHeader();
       long sequence = fields.readVarint();
       addStream(header);
@@ -203,9 +232,11 @@ public final class IndexWriter {
     fileCount = fields.readVarint();
     leafHashSum = fields.readLong();
     fingerprints = new FingerprintCorrection(fields.readLong());
+    packedTombstoneCount = fields.readCount(Integer.MAX_VALUE);
+    looseTombstoneCount = fields.readCount(Integer.MAX_VALUE);
     liveRows.readFrom(fields);
     conflictedRows.readFrom(fields);
-    table.readFrom(image, rowCount, recordCount);
+    table.readFrom(image, streamCount, rowCount, recordCount);
   }
 
   private void applyChange(RowAppender appender, ChangeRows rows, int index) {
@@ -276,6 +307,9 @@ public final class IndexWriter {
   /** Adds {@code row} to the sets and totals ({@code sign} 1) or removes it ({@code sign} -1). */
   private void accountForRow(RowAppender appender, int row, int sign, boolean isPresence) {
     int flags = appender.getFlags(row);
+    if (sign > 0 && RecordTable.isCompactTombstoneFlags(flags)) {
+      looseTombstoneCount++;
+    }
     if ((flags & RecordTable.DELETED) == 0) {
       liveRows.toggle(row);
       if (hasType(flags, RecordType.FILE)) {

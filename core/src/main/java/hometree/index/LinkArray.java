@@ -4,13 +4,15 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sparse, mutable array of row or record numbers that default to {@link RecordTable#NONE}. One
  * thread writes; a reader that sees a value also sees everything written before it.
  *
  * <p>The arrays of a table take about 15 bytes per record, and two tables exist during a
- * compaction, so the pages come from the allocator instead of a phone's heap.
+ * compaction, so the pages come from the allocator instead of a phone's heap. After a start, a page
+ * is read from its {@link StoredLinks} until it is first written.
  */
 public final class LinkArray {
   /** With smaller pages, finding the page is a cache miss too: see journal/apply-speed.md. */
@@ -42,6 +44,12 @@ public final class LinkArray {
   /** A sequence lock: odd while a value and its block's sum disagree. */
   private int writeSequence;
 
+  /** Per page: the value that was last written. In a stored array, values only grow. */
+  private volatile int[] lastValues = {RecordTable.NONE};
+
+  /** Any version is valid for the pages that have not been written. */
+  private volatile @Nullable StoredLinks storedLinks;
+
   LinkArray(PageAllocator allocator, BlockVerifier verifier) {
     this.allocator = allocator;
     this.verifier = verifier;
@@ -52,13 +60,16 @@ public final class LinkArray {
     int stored;
     if (pageIndex == 0) {
       int[] page = firstPage;
+      if (page.length == 0) {
+        return getStoredValue(index);
+      }
       stored = index < page.length ? page[index] : 0;
     } else {
       ByteBuffer[] current = pages;
       ByteBuffer page = pageIndex < current.length ? current[pageIndex] : null;
       VarHandle.acquireFence();
       if (page == null) {
-        return RecordTable.NONE;
+        return getStoredValue(index);
       }
       if (!ReadEpochs.isCurrent(verifiedEpochs[index >>> BLOCK_SHIFT])) {
         verifyBlock(page, index >>> BLOCK_SHIFT);
@@ -74,7 +85,7 @@ public final class LinkArray {
     VarHandle.releaseFence();
     if (pageIndex == 0) {
       if (index >= firstPage.length) {
-        firstPage = Arrays.copyOf(firstPage, Integer.highestOneBit(index | 1) * 2);
+        growFirstPage(index);
       }
       firstPage[index] = value + 1;
     } else {
@@ -91,6 +102,82 @@ public final class LinkArray {
         VarHandle.storeStoreFence();
         writeSequence++;
       }
+    }
+    lastValues[pageIndex] = value;
+  }
+
+  private int getStoredValue(int index) {
+    StoredLinks links = storedLinks;
+    return links == null ? RecordTable.NONE : links.get(index >>> PAGE_SHIFT, index & PAGE_MASK);
+  }
+
+  private int getStoredLength(int pageIndex) {
+    StoredLinks links = storedLinks;
+    return links == null ? 0 : links.getLength(pageIndex);
+  }
+
+  private void growFirstPage(int index) {
+    int storedLength = firstPage.length == 0 ? getStoredLength(0) : 0;
+    int[] grown =
+        Arrays.copyOf(firstPage, Integer.highestOneBit(Math.max(index, storedLength - 1) | 1) * 2);
+    for (int offset = 0; offset < storedLength; offset++) {
+      grown[offset] = getStoredValue(offset) + 1;
+    }
+    firstPage = grown;
+  }
+
+  long countStoredValues() {
+    StoredLinks links = storedLinks;
+    return links == null ? 0 : links.countValues();
+  }
+
+  /** Returns the column that unwritten pages are read from, or null. */
+  @Nullable PackedColumn findStoredColumn() {
+    StoredLinks links = storedLinks;
+    return links == null ? null : links.column();
+  }
+
+  /** Fills this empty array. */
+  void adoptPages(StoredLinks links) {
+    storedLinks = links;
+  }
+
+  /**
+   * Appends to {@code column} each page that it lacks as of the snapshot of {@code source}, which
+   * must be no older than that of the previous call. May run beside the writer.
+   */
+  StoredLinks storePages(LinkLog.Source source, PackedColumn column, Runnable checkCancelled) {
+    StoredLinks old = storedLinks;
+    int[] written = lastValues;
+    boolean isAppended = old != null && old.column().equals(column);
+    StoredLinks next =
+        (old != null && isAppended ? old : new StoredLinks(column, new int[0], 0))
+            .copyWith(
+                Math.max(written.length, old == null ? 0 : old.getPageCount()), source.limit());
+    int oldLimit = old == null ? 0 : old.limit();
+    long[] values = {};
+    for (int pageIndex = 0; pageIndex < next.getPageCount(); pageIndex++) {
+      boolean isChanged = pageIndex < written.length && written[pageIndex] >= oldLimit;
+      if (isChanged || (!isAppended && getStoredLength(pageIndex) > 0)) {
+        checkCancelled.run();
+        int count = pageIndex == 0 ? Math.max(firstPage.length, getStoredLength(0)) : PAGE_LENGTH;
+        values = values.length < count ? new long[count] : values;
+        readPage(source, pageIndex, values, count);
+        next.appendPage(pageIndex, values, count);
+      }
+    }
+    storedLinks = next;
+    return next;
+  }
+
+  private void readPage(LinkLog.Source source, int pageIndex, long[] target, int count) {
+    for (int offset = 0; offset < count; offset++) {
+      int value = get(pageIndex << PAGE_SHIFT | offset);
+      while (value >= source.limit()) {
+        verifier.requireIntact();
+        value = source.findPrevious().applyAsInt(value);
+      }
+      target[offset] = value;
     }
   }
 
@@ -144,14 +231,28 @@ public final class LinkArray {
       current = Arrays.copyOf(current, Math.max(pageIndex + 1, current.length * 2));
       blockSums = Arrays.copyOf(blockSums, current.length * BLOCKS_PER_PAGE);
       verifiedEpochs = new int[blockSums.length];
+      int[] grown = Arrays.copyOf(lastValues, current.length);
+      Arrays.fill(grown, lastValues.length, grown.length, RecordTable.NONE);
+      lastValues = grown;
       pages = current;
     }
     if (current[pageIndex] == null) {
       ByteBuffer page =
           allocator.allocatePage(PAGE_LENGTH * Integer.BYTES).order(ByteOrder.nativeOrder());
+      copyStoredPage(pageIndex, page);
       VarHandle.releaseFence();
       current[pageIndex] = page;
     }
     return current[pageIndex];
+  }
+
+  private void copyStoredPage(int pageIndex, ByteBuffer page) {
+    int[] sums = blockSums;
+    int start = pageIndex << PAGE_SHIFT;
+    for (int offset = getStoredLength(pageIndex) - 1; offset >= 0; offset--) {
+      int stored = getStoredValue(start + offset) + 1;
+      page.putInt(offset * Integer.BYTES, stored);
+      sums[(start + offset) >>> BLOCK_SHIFT] += stored;
+    }
   }
 }

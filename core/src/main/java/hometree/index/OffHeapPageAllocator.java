@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * shared mappings of unnamed files, which the kernel can evict but writes again after each change.
  *
  * <p>A page fault reads ahead by up to several megabytes, but not beyond the end of a file. With a
- * small budget the index may exceed the page cache, so pages, and thus files, are small: see {@code
- * journal/phone-paging.md}.
+ * small budget the index may exceed the page cache, so pages and files are small: see {@code
+ * journal/phone-paging.md}. Files grow with their total, because each is a mapping.
  */
 public final class OffHeapPageAllocator implements PageAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(OffHeapPageAllocator.class);
@@ -37,6 +37,9 @@ public final class OffHeapPageAllocator implements PageAllocator {
 
   /** Creating a file costs more than filling a small page, so many of them share one. */
   private static final int COLUMN_PAGES_PER_SLAB = 4;
+
+  /** A slab has at least this fraction of all slabs' bytes, so that there are a few thousand. */
+  private static final int SLAB_GROWTH_DIVISOR = 1024;
 
   /**
    * These allocate a new block for every write, so on a full disk any store into a shared mapping
@@ -55,6 +58,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
   private long remainingAnonymousBytes;
   private ByteBuffer slab = ByteBuffer.allocate(0);
   private long slabCount;
+  private long slabBytes;
   private boolean isSpillFailing;
 
   /** Creates an allocator whose anonymous budget is half of the heap limit beyond 192 MB. */
@@ -75,16 +79,22 @@ public final class OffHeapPageAllocator implements PageAllocator {
     return pageShift;
   }
 
+  /** Returns whether the budget is so small that the index may exceed the page cache. */
+  boolean hasSmallPages() {
+    return pageShift == SMALL_PAGE_SHIFT;
+  }
+
   @Override
   public synchronized ByteBuffer allocatePage(int byteCount) {
     if (remainingAnonymousBytes >= byteCount) {
       return allocateAnonymous(byteCount);
     }
-    if (byteCount >= zeros.capacity()) {
+    int minSlabBytes = (int) Long.highestOneBit(slabBytes / SLAB_GROWTH_DIVISOR);
+    if (byteCount >= Math.max(zeros.capacity(), minSlabBytes)) {
       return mapSlab(byteCount);
     }
     if (slab.remaining() < byteCount) {
-      slab = mapSlab(COLUMN_PAGES_PER_SLAB * zeros.capacity());
+      slab = mapSlab(Math.max(COLUMN_PAGES_PER_SLAB * zeros.capacity(), minSlabBytes));
     }
     ByteBuffer page = slab.slice(slab.position(), byteCount);
     slab.position(slab.position() + byteCount);
@@ -106,7 +116,16 @@ public final class OffHeapPageAllocator implements PageAllocator {
     // On Windows a deleted file keeps its name for as long as it is mapped.
     Path spillFile = spillDirectory.resolve("index-" + slabCount++ + ".spill");
     ByteBuffer mapped = mapFile(spillFile, byteCount);
-    return mapped == null ? PageMemory.PORTABLE.allocateBuffer(byteCount) : mapped;
+    if (mapped == null) {
+      return PageMemory.allocateBuffer(byteCount);
+    }
+    slabBytes += byteCount;
+    CLEANER.register(mapped, () -> releaseSlabBytes(byteCount));
+    return mapped;
+  }
+
+  private synchronized void releaseSlabBytes(int byteCount) {
+    slabBytes -= byteCount;
   }
 
   /**

@@ -1,7 +1,7 @@
 package hometree.index;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * An append-only column of longs that stores each block of 256 values off the heap as bit-packed
@@ -12,13 +12,17 @@ final class PackedColumn {
   /**
    * What readers need, replaced as a whole whenever a block is packed.
    *
-   * @param headers per packed block: its minimum, then its page, byte offset and bit width
+   * @param headerPages per packed block: its minimum, then its page, byte offset and bit width
    * @param verifiedEpochs per packed block: the epoch of its last verification
    * @param tail the values from {@code packedCount} on
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Layout(
-      int packedCount, long[] headers, int[] verifiedEpochs, ByteBuffer[] pages, long[] tail) {}
+      int packedCount,
+      ByteBuffer[] headerPages,
+      int[] verifiedEpochs,
+      ByteBuffer[] pages,
+      long[] tail) {}
 
   private static final int BLOCK_SHIFT = 8;
   static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
@@ -29,17 +33,33 @@ final class PackedColumn {
   /** A read loads eight bytes, and may so pass the end of the last block in a page. */
   private static final int MAX_BLOCK_BYTES = (BLOCK_SIZE + 1) * Long.BYTES;
 
-  final PageList pageList;
+  private static final int HEADER_SHIFT = 4;
+
+  /** 64 KB, the largest page size of an operating system. */
+  private static final int MAX_HEADER_PAGE_SHIFT = 16;
+
+  private final PageList pageList;
+  private final PageList headerList;
   private final int pageBytes;
+
+  /** The base-2 logarithm of the number of headers in a page. */
+  private final int headerShift;
+
   private volatile Layout layout =
-      new Layout(0, new long[2], new int[1], new ByteBuffer[0], new long[BLOCK_SIZE]);
+      new Layout(0, new ByteBuffer[0], new int[1], new ByteBuffer[0], new long[BLOCK_SIZE]);
   private int tailCount;
   private int pageOffset;
 
   PackedColumn(PageAllocator allocator, BlockVerifier verifier) {
     pageBytes = Math.max(2 * MAX_BLOCK_BYTES, Integer.BYTES << allocator.getPageShift());
     pageList = new PageList(allocator, verifier, pageBytes);
+    headerShift = Math.min(MAX_HEADER_PAGE_SHIFT, allocator.getPageShift() + 2) - HEADER_SHIFT;
+    headerList = new PageList(allocator, verifier, 1 << (headerShift + HEADER_SHIFT));
     pageOffset = pageBytes;
+  }
+
+  Stream<Page> streamPages() {
+    return Stream.concat(headerList.streamPages(), pageList.streamPages());
   }
 
   long get(int index) {
@@ -48,11 +68,22 @@ final class PackedColumn {
     if (index >= current.packedCount) {
       return current.tail[position];
     }
-    int headerIndex = index >>> BLOCK_SHIFT << 1;
-    long location = current.headers[headerIndex + 1];
-    verifyBlock(current, index >>> BLOCK_SHIFT);
-    return current.headers[headerIndex]
+    int block = index >>> BLOCK_SHIFT;
+    verifyBlock(current, block);
+    ByteBuffer headers = current.headerPages[block >>> headerShift];
+    long location = headers.getLong(getHeaderOffset(block) + Long.BYTES);
+    return headers.getLong(getHeaderOffset(block))
         + readBits(current.pages[(int) (location >>> 32)], (int) location, position);
+  }
+
+  private int getHeaderOffset(int block) {
+    return (block & ((1 << headerShift) - 1)) << HEADER_SHIFT;
+  }
+
+  /** Returns the verified page, byte offset and bit width of {@code block}. */
+  private long readLocation(ByteBuffer[] headerPages, int block) {
+    headerList.verifyByte(block >>> headerShift, getHeaderOffset(block));
+    return headerPages[block >>> headerShift].getLong(getHeaderOffset(block) + Long.BYTES);
   }
 
   /** Returns the values at {@code indexes}, in a loop so short that its cache misses overlap. */
@@ -75,36 +106,16 @@ final class PackedColumn {
         next++;
         continue;
       }
-      long minimum = current.headers[block << 1];
-      long location = current.headers[(block << 1) + 1];
-      ByteBuffer page = current.pages[(int) (location >>> 32)];
       verifyBlock(current, block);
+      ByteBuffer headers = current.headerPages[block >>> headerShift];
+      long minimum = headers.getLong(getHeaderOffset(block));
+      long location = headers.getLong(getHeaderOffset(block) + Long.BYTES);
+      ByteBuffer page = current.pages[(int) (location >>> 32)];
       do {
         target[next] = minimum + readBits(page, (int) location, indexes[next] & (BLOCK_SIZE - 1));
         next++;
       } while (next < count && indexes[next] >>> BLOCK_SHIFT == block);
     }
-  }
-
-  /**
-   * Reads the block that begins at {@code start} into {@code target} and returns its number of
-   * values. Must not overlap an append.
-   */
-  int readBlock(int start, long[] target) {
-    Layout current = layout;
-    if (start >= current.packedCount) {
-      System.arraycopy(current.tail, 0, target, 0, tailCount);
-      return tailCount;
-    }
-    int headerIndex = start >>> BLOCK_SHIFT << 1;
-    long minimum = current.headers[headerIndex];
-    long location = current.headers[headerIndex + 1];
-    ByteBuffer page = current.pages[(int) (location >>> 32)];
-    verifyBlock(current, start >>> BLOCK_SHIFT);
-    for (int position = 0; position < BLOCK_SIZE; position++) {
-      target[position] = minimum + readBits(page, (int) location, position);
-    }
-    return BLOCK_SIZE;
   }
 
   /** The epoch's address does not depend on the header, so their cache misses overlap. */
@@ -116,7 +127,7 @@ final class PackedColumn {
 
   private void verifyBytes(Layout current, int block) {
     int epoch = ReadEpochs.getNewestEpoch();
-    long location = current.headers[(block << 1) + 1];
+    long location = readLocation(current.headerPages, block);
     pageList.verifyRange((int) (location >>> 32), (int) location >>> 8, getEndOffset(location));
     current.verifiedEpochs[block] = epoch;
   }
@@ -129,6 +140,11 @@ final class PackedColumn {
     // A width of 64 makes the second term -1; the shift distance of the first wraps to 0.
     long mask = ((1L << width) - 1) | -(width >>> 6);
     return (word >>> (bitOffset & 7)) & mask;
+  }
+
+  /** Returns the number of values. Only for the thread that appends. */
+  int getCount() {
+    return layout.packedCount + tailCount;
   }
 
   void append(long value) {
@@ -157,40 +173,39 @@ final class PackedColumn {
 
   /** Writes the first {@code count} values. Any thread that may read them may call this. */
   void writeTo(ImageWriter image, int count) {
-    long[] headers = layout.headers;
-    int headerCount = count >>> BLOCK_SHIFT << 1;
-    for (int index = 0; index < headerCount; index++) {
-      image.fields.writeSignedVarint(headers[index] - (index < 2 ? 0 : headers[index - 2]));
-    }
+    int blockCount = count >>> BLOCK_SHIFT;
     for (int index = count & -BLOCK_SIZE; index < count; index++) {
       image.fields.writeSignedVarint(get(index));
     }
-    long location = headerCount == 0 ? 0 : headers[headerCount - 1];
+    long location = blockCount == 0 ? 0 : readLocation(layout.headerPages, blockCount - 1);
+    headerList.writeTo(image, (long) blockCount << HEADER_SHIFT);
     // Reading a block of width 0 needs its page, even if that is empty.
-    int pageCount = headerCount == 0 ? 0 : (int) (location >>> 32) + 1;
+    int pageCount = blockCount == 0 ? 0 : (int) (location >>> 32) + 1;
     pageList.writeTo(image, pageCount, getEndOffset(location));
   }
 
   /** Replaces the values of this column, which has no packed block, with {@code count} others. */
   void readFrom(ImageReader image, int count) {
-    int headerCount = count >>> BLOCK_SHIFT << 1;
-    long[] headers = new long[headerCount + 2 * (headerCount / 16 + 1)];
-    for (int index = 0; index < headerCount; index++) {
-      headers[index] = image.fields.readSignedVarint() + (index < 2 ? 0 : headers[index - 2]);
-    }
+    int blockCount = count >>> BLOCK_SHIFT;
     long[] tail = new long[BLOCK_SIZE];
     tailCount = count & (BLOCK_SIZE - 1);
     for (int index = 0; index < tailCount; index++) {
       tail[index] = image.fields.readSignedVarint();
     }
-    pageOffset = headerCount == 0 ? pageBytes : getEndOffset(headers[headerCount - 1]);
+    ByteBuffer[] headerPages = headerList.readFrom(image);
+    pageOffset =
+        blockCount == 0 ? pageBytes : getEndOffset(readLocation(headerPages, blockCount - 1));
     layout =
         new Layout(
             count - tailCount,
-            headers,
-            new int[headers.length / 2],
+            headerPages,
+            createEpochs(blockCount),
             pageList.readFrom(image),
             tail);
+  }
+
+  private static int[] createEpochs(int blockCount) {
+    return new int[blockCount + blockCount / 8 + 1];
   }
 
   /** Returns the offset in its page at which the block at {@code location} ends. */
@@ -219,20 +234,25 @@ final class PackedColumn {
       pages = pageList.growTo(pages.length + 1);
       pageOffset = 0;
     }
-    int headerIndex = current.packedCount >>> BLOCK_SHIFT << 1;
-    long[] headers =
-        headerIndex < current.headers.length
-            ? current.headers
-            : Arrays.copyOf(current.headers, headerIndex * 2);
+    int block = current.packedCount >>> BLOCK_SHIFT;
+    ByteBuffer[] headerPages =
+        block >>> headerShift < current.headerPages.length
+            ? current.headerPages
+            : headerList.growTo(current.headerPages.length + 1);
     int[] verifiedEpochs =
-        headerIndex < current.headers.length ? current.verifiedEpochs : new int[headers.length / 2];
-    headers[headerIndex] = minimum;
-    headers[headerIndex + 1] = (long) (pages.length - 1) << 32 | (long) pageOffset << 8 | width;
+        block < current.verifiedEpochs.length ? current.verifiedEpochs : createEpochs(block);
+    headerPages[block >>> headerShift]
+        .putLong(getHeaderOffset(block), minimum)
+        .putLong(
+            getHeaderOffset(block) + Long.BYTES,
+            (long) (pages.length - 1) << 32 | (long) pageOffset << 8 | width);
+    headerList.extendChecksums((block + 1L) << HEADER_SHIFT);
     if (width > 0) {
       writeBits(values, start, minimum, width, pages[pages.length - 1]);
     }
     pageList.extendChecksums((pages.length - 1L) * pageBytes + pageOffset);
-    layout = new Layout(current.packedCount + BLOCK_SIZE, headers, verifiedEpochs, pages, nextTail);
+    layout =
+        new Layout(current.packedCount + BLOCK_SIZE, headerPages, verifiedEpochs, pages, nextTail);
   }
 
   private void writeBits(long[] values, int start, long minimum, int width, ByteBuffer page) {

@@ -3,19 +3,17 @@ package hometree.index;
 import static hometree.index.BlockVerifier.BLOCK_BYTES;
 
 import java.nio.ByteBuffer;
-import java.util.OptionalInt;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A page of an append-only column, the checksums of its appended bytes as a whole and per block,
- * and how much of it the {@link ImageStore} holds.
+ * A page of an append-only column, the checksum of each block of its appended bytes, and how much
+ * of it the {@link ImageStore} holds.
  */
 public final class Page {
-  private static final int COPY_BYTES = 16 << 10;
   private static final ThreadLocal<byte[]> BLOCK_COPY =
       ThreadLocal.withInitial(() -> new byte[BLOCK_BYTES]);
 
-  private final CRC32C appendedChecksum = new CRC32C();
   private final CRC32C lastBlockChecksum = new CRC32C();
   private final int[] blockChecksums;
   private final long id;
@@ -24,15 +22,14 @@ public final class Page {
 
   // Confined to the thread that reads or writes an image.
   boolean isStored;
+  boolean isSynced;
   int storedLength;
-  int storedChecksum;
 
-  /**
-   * Whether the page is full, and its file has replaced its memory. Set under {@link #fileLock}.
-   */
+  /** Whether the page is full, and its file has replaced its memory. */
   volatile boolean isSealed;
 
-  final Object fileLock = new Object();
+  /** The file of a page of a {@link FileImageStore}. */
+  @Nullable PageFile file;
 
   /** Creates a page that {@code id} names in an {@link ImageStore}. */
   public Page(long id, ByteBuffer buffer) {
@@ -49,24 +46,46 @@ public final class Page {
     return buffer;
   }
 
-  /**
-   * Declares that the first {@code length} bytes are final, and returns the checksum of all final
-   * bytes.
-   */
-  synchronized int extendChecksum(int length) {
+  /** Declares that the first {@code length} bytes are final. */
+  synchronized void extendChecksums(int length) {
     while (appendedLength < length) {
       int blockOffset = appendedLength % BLOCK_BYTES;
       int byteCount = Math.min(length - appendedLength, BLOCK_BYTES - blockOffset);
-      byte[] copy = copyBlock(appendedLength, byteCount);
       if (blockOffset == 0) {
         lastBlockChecksum.reset();
       }
-      lastBlockChecksum.update(copy, 0, byteCount);
-      appendedChecksum.update(copy, 0, byteCount);
+      lastBlockChecksum.update(copyBlock(appendedLength, byteCount), 0, byteCount);
       blockChecksums[appendedLength / BLOCK_BYTES] = (int) lastBlockChecksum.getValue();
       appendedLength += byteCount;
     }
-    return (int) appendedChecksum.getValue();
+  }
+
+  /**
+   * Adopts the result of {@link #writeChecksums} for the first {@code length} bytes, and returns
+   * whether a partial last block, which is the only one that it reads, matches.
+   */
+  synchronized boolean readChecksums(ByteBuffer source, int length) {
+    int blockCount = length / BLOCK_BYTES;
+    source.asIntBuffer().get(blockChecksums, 0, blockCount);
+    source.position(source.position() + blockCount * Integer.BYTES);
+    appendedLength = blockCount * BLOCK_BYTES;
+    extendChecksums(length);
+    return length % BLOCK_BYTES == 0 || blockChecksums[blockCount] == source.getInt();
+  }
+
+  /**
+   * Writes the checksums of the first {@code length} bytes, which must be final. Returns false if
+   * damage makes that of a partial last block unknown.
+   */
+  synchronized boolean writeChecksums(ByteBuffer target, int length) {
+    int blockCount = length / BLOCK_BYTES;
+    target.asIntBuffer().put(blockChecksums, 0, blockCount);
+    target.position(target.position() + blockCount * Integer.BYTES);
+    if (length % BLOCK_BYTES == 0) {
+      return true;
+    }
+    target.putInt(computeChecksum(blockCount * BLOCK_BYTES, length % BLOCK_BYTES));
+    return isBlockIntact(blockCount);
   }
 
   /** Returns whether the final bytes of the block {@code blockIndex} still match their checksum. */
@@ -78,51 +97,39 @@ public final class Page {
       byteCount = Math.clamp(appendedLength - start, 0, BLOCK_BYTES);
       expectedChecksum = blockChecksums[blockIndex];
     }
-    CRC32C checksum = new CRC32C();
-    checksum.update(copyBlock(start, byteCount), 0, byteCount);
-    return (int) checksum.getValue() == expectedChecksum;
+    if (blockIndex == 0 && file != null) {
+      file.prefetchPage(this);
+    }
+    return computeChecksum(start, byteCount) == expectedChecksum;
+  }
+
+  /** Returns whether the final bytes still match their checksums. */
+  boolean isIntact() {
+    for (int blockIndex = 0; blockIndex < blockChecksums.length; blockIndex++) {
+      if (!isBlockIntact(blockIndex)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   String describeDamage() {
     return "checksum mismatch in page %016x".formatted(id);
   }
 
-  /** Copies for the reason that {@link #computeChecksum} gives, into a buffer of this thread. */
+  private int computeChecksum(int start, int byteCount) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(copyBlock(start, byteCount), 0, byteCount);
+    return (int) checksum.getValue();
+  }
+
+  /**
+   * SIGBUS from an unreadable mapping is an {@link InternalError} in a copy, but fatal in the CRC
+   * intrinsic.
+   */
   private byte[] copyBlock(int start, int byteCount) {
     byte[] copy = BLOCK_COPY.get();
     buffer.get(start, copy, 0, byteCount);
     return copy;
-  }
-
-  /** Returns whether the final bytes still match their checksum. */
-  synchronized boolean isIntact() {
-    return computeChecksum(appendedLength) == (int) appendedChecksum.getValue();
-  }
-
-  /**
-   * Returns the checksum that the first {@code length} bytes had when appended, unless damage makes
-   * it unknown.
-   */
-  synchronized OptionalInt findPrefixChecksum(int length) {
-    if (length == appendedLength) {
-      return OptionalInt.of((int) appendedChecksum.getValue());
-    }
-    int checksum = computeChecksum(length);
-    return isIntact() ? OptionalInt.of(checksum) : OptionalInt.empty();
-  }
-
-  /**
-   * Copies first: SIGBUS from an unreadable mapping is an {@link InternalError} in a copy, but
-   * fatal in the CRC intrinsic.
-   */
-  private int computeChecksum(int length) {
-    CRC32C checksum = new CRC32C();
-    byte[] copy = new byte[Math.min(length, COPY_BYTES)];
-    for (int start = 0; start < length; start += copy.length) {
-      int byteCount = Math.min(copy.length, length - start);
-      buffer.get(start, copy, 0, byteCount);
-      checksum.update(copy, 0, byteCount);
-    }
-    return (int) checksum.getValue();
   }
 }

@@ -37,6 +37,11 @@ public interface PageAllocator {
     return new Page(0, allocatePage(byteCount));
   }
 
+  /** As {@link #allocateColumnPage}, for the page that follows {@code previous} in its column. */
+  default Page allocateNextPage(Page previous) {
+    return allocateColumnPage(previous.getBuffer().capacity());
+  }
+
   /**
    * Declares that no byte of {@code page}, a result of {@link #allocateColumnPage}, will change.
    */

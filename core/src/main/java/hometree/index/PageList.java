@@ -33,7 +33,10 @@ final class PageList {
   /** Allocates pages until there are {@code pageCount}, and returns the buffers of all. */
   synchronized ByteBuffer[] growTo(int pageCount) {
     while (pages.length < pageCount) {
-      addPage(allocator.allocateColumnPage(pageBytes));
+      addPage(
+          pages.length == 0
+              ? allocator.allocateColumnPage(pageBytes)
+              : allocator.allocateNextPage(pages[pages.length - 1]));
     }
     int oldCount = buffers.length;
     buffers = Arrays.copyOf(buffers, pages.length);
@@ -50,11 +53,11 @@ final class PageList {
   synchronized void extendChecksums(long byteCount) {
     for (; finalPageCount < byteCount / pageBytes; finalPageCount++) {
       Page page = pages[finalPageCount];
-      page.extendChecksum(pageBytes);
+      page.extendChecksums(pageBytes);
       allocator.finishPage(page);
     }
     if (byteCount % pageBytes > 0) {
-      pages[finalPageCount].extendChecksum((int) (byteCount % pageBytes));
+      pages[finalPageCount].extendChecksums((int) (byteCount % pageBytes));
     }
   }
 
@@ -100,15 +103,17 @@ final class PageList {
 
   /** Writes the first {@code pageCount} pages, the last of them up to {@code lastPageLength}. */
   void writeTo(ImageWriter image, int pageCount, int lastPageLength) {
-    image.fields.writeVarint(pageCount);
-    for (int index = 0; index < pageCount; index++) {
-      image.writePage(pages[index], index == pageCount - 1 ? lastPageLength : pageBytes);
-    }
+    image.writePages(Arrays.asList(pages).subList(0, pageCount), lastPageLength);
   }
 
   /** Fills this empty list and returns the buffers. Bytes that were not written are undefined. */
   synchronized ByteBuffer[] readFrom(ImageReader image) {
-    image.readPages().forEach(this::addPage);
+    Page[] stored = image.readPages();
+    for (Page page : stored) {
+      page.getBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    }
+    verifiedEpochs = new int[(stored.length + 1) * blocksPerPage];
+    pages = stored;
     return growTo(0);
   }
 

@@ -17,7 +17,9 @@ final class RecordCatalog {
 
   final StreamCatalog streams;
   final LinkArray firstProperty;
-  final LinkArray nextProperty;
+
+  /** Per record: how far back the previous property of its subject is, or 0 if there is none. */
+  private final PackedColumn propertyDistances;
 
   final Dictionary fields;
 
@@ -31,7 +33,8 @@ final class RecordCatalog {
   RecordCatalog(PageAllocator allocator) {
     streams = new StreamCatalog(allocator, verifier);
     firstProperty = new LinkArray(allocator, verifier);
-    nextProperty = new LinkArray(allocator, verifier);
+    propertyDistances = new PackedColumn(allocator, verifier);
+    propertyDistances.append(0);
     fields = new Dictionary(allocator, verifier);
     keys = new PackedColumn(allocator, verifier);
     keys.append(0);
@@ -95,7 +98,7 @@ final class RecordCatalog {
     LinkArray records = streams.get((int) (packed >>> 32)).records();
     int record = records.get((int) packed);
     if (record == NONE) {
-      record = addRecord(packed);
+      record = addRecord(packed, NONE);
       records.set((int) packed, record);
     }
     return record;
@@ -109,8 +112,8 @@ final class RecordCatalog {
       field = fields.add(name);
     }
     if (record == NONE) {
-      record = addRecord(PROPERTY_FLAG | (long) field << 32 | subject);
-      linkProperty(subject, record);
+      record = addRecord(PROPERTY_FLAG | (long) field << 32 | subject, firstProperty.get(subject));
+      firstProperty.set(subject, record);
     }
     return record;
   }
@@ -130,52 +133,59 @@ final class RecordCatalog {
     return key < 0 ? fields.get(getFieldIndex(key)) : "";
   }
 
+  /** Returns the property of the same subject that was added before {@code record}, or NONE. */
+  int getNextProperty(int record) {
+    int distance = (int) propertyDistances.get(record);
+    return distance == 0 ? NONE : record - distance;
+  }
+
   Stream<LinkArray> streamLinkArrays() {
     return Stream.concat(
-        Stream.of(firstProperty, nextProperty), streams.listRecordArrays().stream());
+        Stream.of(firstProperty, fields.getHashTable()), streams.listRecordArrays().stream());
+  }
+
+  /** Returns the link arrays as of a snapshot with these numbers of streams and records. */
+  private Stream<LinkLog.Source> streamLinkSources(int streamCount, int count) {
+    return Stream.concat(
+        Stream.of(new LinkLog.Source(firstProperty, count, this::getNextProperty)),
+        streams.copyFirst(streamCount).stream()
+            .map(stream -> new LinkLog.Source(stream.records(), count, _ -> NONE)));
   }
 
   Stream<Page> streamPages() {
-    return Stream.concat(keys.pageList.streamPages(), fields.values.streamPages());
+    return Stream.of(
+            keys.streamPages(), propertyDistances.streamPages(), fields.values.streamPages())
+        .flatMap(pages -> pages);
   }
 
-  /** Writes the field names and the keys of the first {@code count} records. */
-  void writeTo(ImageWriter image, int count) {
-    fields.writeTo(image);
+  /** Writes the field names and the first {@code count} records, and returns their link arrays. */
+  Stream<LinkLog.Source> writeTo(ImageWriter image, int streamCount, int count) {
+    LinkLog.Source fieldLinks = fields.writeTo(image);
     keys.writeTo(image, count);
+    propertyDistances.writeTo(image, count);
+    return Stream.concat(Stream.of(fieldLinks), streamLinkSources(streamCount, count));
   }
 
-  /** Fills this empty catalog. Lookups by key work only after {@link #linkRecord}. */
-  void readFrom(ImageReader image, int count) {
-    fields.readFrom(image);
+  /** Fills this empty catalog, except for the link arrays that it returns. */
+  Stream<LinkLog.Source> readFrom(ImageReader image, int streamCount, int count) {
+    LinkLog.Source fieldLinks = fields.readFrom(image);
     keys.readFrom(image, count);
+    propertyDistances.readFrom(image, count);
     recordCount = count;
-  }
-
-  /** Adds a record that {@link #readFrom} has read to the link arrays. */
-  void linkRecord(int record, long key) {
-    if (key < 0) {
-      linkProperty((int) key, record);
-    } else {
-      streams.get((int) (key >>> 32)).records().set((int) key, record);
-    }
-  }
-
-  private void linkProperty(int subject, int record) {
-    nextProperty.set(record, firstProperty.get(subject));
-    firstProperty.set(subject, record);
+    return Stream.concat(Stream.of(fieldLinks), streamLinkSources(streamCount, count));
   }
 
   private int findProperty(int subject, int field) {
     int record = field == NONE ? NONE : firstProperty.get(subject);
     while (record != NONE && getFieldIndex(keys.get(record)) != field) {
-      record = nextProperty.get(record);
+      record = getNextProperty(record);
     }
     return record;
   }
 
-  private int addRecord(long key) {
+  private int addRecord(long key, int nextProperty) {
     keys.append(key);
+    propertyDistances.append(nextProperty == NONE ? 0 : recordCount - nextProperty);
     return recordCount++;
   }
 

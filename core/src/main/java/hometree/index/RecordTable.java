@@ -10,6 +10,7 @@ import hometree.model.Revision;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,6 +33,11 @@ public final class RecordTable {
   static final int HAS_LOSERS = 16;
   static final int HAS_RETAINED_REVISIONS = 32;
   static final int DATA_LENGTH_SHIFT = 6;
+
+  /**
+   * The bits of its hash that a compacted tombstone keeps. The whole hash is in the snapshot's sum.
+   */
+  static final int SHORT_HASH_MASK = 0xff;
 
   final RecordCatalog catalog;
 
@@ -73,6 +79,7 @@ public final class RecordTable {
   final BlobColumn details;
   private final DerivedColumnSets derivedColumns;
   private final DerivedStateStore derivedStates;
+  private final LinkLog linkLog;
 
   RecordTable(PageAllocator allocator, RecordCatalog catalog) {
     this.allocator = allocator;
@@ -96,6 +103,7 @@ public final class RecordTable {
     data = new BlobColumn(allocator, verifier);
     details = new BlobColumn(allocator, verifier);
     derivedColumns = new DerivedColumnSets(allocator, verifier);
+    linkLog = new LinkLog(allocator, verifier);
     derivedStates = new DerivedStateStore(allocator, verifier);
   }
 
@@ -176,10 +184,15 @@ public final class RecordTable {
     verifier.requireIntact();
     Stream.of(
             catalog.streamPages(),
-            listPackedColumns().stream().flatMap(column -> column.pageList.streamPages()),
+            listPackedColumns().stream().flatMap(column -> column.streamPages()),
             data.streamPages(),
             details.streamPages(),
             derivedStates.streamPages(),
+            streamLinkArrays()
+                .map(LinkArray::findStoredColumn)
+                .filter(Objects::nonNull)
+                .distinct()
+                .flatMap(column -> column.streamPages()),
             derivedColumns.listReadableSets().stream().flatMap(DerivedColumns::streamPages))
         .flatMap(pages -> pages)
         .forEach(page -> {
@@ -188,10 +201,22 @@ public final class RecordTable {
             throw reportDamage(page);
           }
         });
-    if (!Stream.concat(Stream.of(newestRows, newestChildRows), catalog.streamLinkArrays())
-        .allMatch(LinkArray::isIntact)) {
+    if (!streamLinkArrays().allMatch(LinkArray::isIntact)) {
       throw reportDamage(LinkArray.DAMAGE_DETAIL);
     }
+  }
+
+  private Stream<LinkArray> streamLinkArrays() {
+    return Stream.concat(Stream.of(newestRows, newestChildRows), catalog.streamLinkArrays());
+  }
+
+  private List<LinkLog.Source> listLinkSources(int rowCount, Stream<LinkLog.Source> catalogLinks) {
+    return Stream.concat(
+            Stream.of(
+                new LinkLog.Source(newestRows, rowCount, this::getPreviousRow),
+                new LinkLog.Source(newestChildRows, rowCount, this::getSiblingRow)),
+            catalogLinks)
+        .toList();
   }
 
   /** Starts an {@link ReadEpochs epoch}, as every task must that reads this table. */
@@ -238,6 +263,16 @@ public final class RecordTable {
   /** Returns whether the record has more than one leaf, whatever their bodies. */
   public boolean hasLosers(int row) {
     return (flags.get(row) & HAS_LOSERS) != 0;
+  }
+
+  /** Returns whether the only leaf is a {@link Body#isCompactTombstone compact tombstone}. */
+  public boolean isCompactTombstone(int row) {
+    return isCompactTombstoneFlags(getFlags(row));
+  }
+
+  static boolean isCompactTombstoneFlags(int rowFlags) {
+    return (rowFlags & ~(TYPE_MASK | HAS_RETAINED_REVISIONS)) == DELETED
+        && RecordType.fromCode(rowFlags & TYPE_MASK).isDiskEntry();
   }
 
   public long getSize(int row) {
@@ -467,24 +502,25 @@ public final class RecordTable {
   }
 
   /** Writes the first {@code rowCount} rows and {@code recordCount} records. */
-  void writeTo(ImageWriter image, int rowCount, int recordCount) {
-    catalog.writeTo(image, recordCount);
+  void writeTo(ImageWriter image, int streamCount, int rowCount, int recordCount) {
+    Stream<LinkLog.Source> catalogLinks = catalog.writeTo(image, streamCount, recordCount);
     listPackedColumns().forEach(column -> column.writeTo(image, rowCount));
     data.writeTo(image, rowCount);
     details.writeTo(image, rowCount);
     derivedColumns.writeTo(image, rowCount);
     derivedStates.writeTo(image, rowCount);
+    linkLog.writeTo(image, listLinkSources(rowCount, catalogLinks));
   }
 
   /** Fills this table, which has its streams but no rows. */
-  void readFrom(ImageReader image, int rowCount, int recordCount) {
-    catalog.readFrom(image, recordCount);
+  void readFrom(ImageReader image, int streamCount, int rowCount, int recordCount) {
+    Stream<LinkLog.Source> catalogLinks = catalog.readFrom(image, streamCount, recordCount);
     listPackedColumns().forEach(column -> column.readFrom(image, rowCount));
     data.readFrom(image, rowCount);
     details.readFrom(image, rowCount);
     derivedColumns.readFrom(image);
     derivedStates.readFrom(image);
-    LinkLoader.loadLinks(this, rowCount);
+    linkLog.readFrom(image, listLinkSources(rowCount, catalogLinks));
   }
 
   static boolean isChild(int rowFlags) {
@@ -545,7 +581,10 @@ public final class RecordTable {
   }
 
   int getRevisionHash(int row) {
-    return (int) revisionHashes.get(row);
+    int stored = (int) revisionHashes.get(row);
+    return (stored & ~SHORT_HASH_MASK) == 0 && isCompactTombstone(row)
+        ? RevisionHashes.hashRevision(readWinner(row))
+        : stored;
   }
 
   int getFlags(int row) {
@@ -602,7 +641,9 @@ public final class RecordTable {
     RecordKey key = new RecordKey(getRecordId(record), getField(record));
     Revision winner = new Revision(key, getRevisionId(row), timestamps.get(row), body);
     // Writers copy parts of a winner into new changes, which would replicate the damage.
-    if (RevisionHashes.hashRevision(winner) != getRevisionHash(row)) {
+    int hash = RevisionHashes.hashRevision(winner);
+    int stored = (int) revisionHashes.get(row);
+    if (stored != hash && !(stored == (hash & SHORT_HASH_MASK) && isCompactTombstone(row))) {
       throw reportDamage("row " + row + " does not match its hash");
     }
     return winner;

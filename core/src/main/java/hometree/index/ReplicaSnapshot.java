@@ -30,7 +30,9 @@ public final class ReplicaSnapshot {
       int recordCount,
       long fileCount,
       long leafHashSum,
-      long fingerprintCorrection) {}
+      long fingerprintCorrection,
+      int packedTombstoneCount,
+      int looseTombstoneCount) {}
 
   private final RecordTable table;
   private final RecordCatalog catalog;
@@ -174,7 +176,7 @@ public final class ReplicaSnapshot {
   public void forEachProperty(int record, IntConsumer action) {
     for (int property = catalog.firstProperty.get(record);
         property != NONE;
-        property = catalog.nextProperty.get(property)) {
+        property = catalog.getNextProperty(property)) {
       int row = findRow(property);
       if (row != NONE) {
         action.accept(row);
@@ -275,7 +277,9 @@ public final class ReplicaSnapshot {
             totals.recordCount(),
             totals.fileCount(),
             totals.leafHashSum(),
-            totals.fingerprintCorrection()),
+            totals.fingerprintCorrection(),
+            mapping.getTombstoneCount(),
+            0),
         liveRows.mapRows(mapping),
         conflictedRows.mapRows(mapping),
         positions,
@@ -293,9 +297,13 @@ public final class ReplicaSnapshot {
     image.fields.writeVarint(rowCount).writeVarint(totals.recordCount());
     image.fields.writeVarint(totals.fileCount()).writeLong(totals.leafHashSum());
     image.fields.writeLong(totals.fingerprintCorrection());
+    image
+        .fields
+        .writeVarint(totals.packedTombstoneCount())
+        .writeVarint(totals.looseTombstoneCount());
     liveRows.writeTo(image.fields);
     conflictedRows.writeTo(image.fields);
-    table.writeTo(image, rowCount, totals.recordCount());
+    table.writeTo(image, positions.streamCount(), rowCount, totals.recordCount());
   }
 
   /**

@@ -6,32 +6,45 @@ import java.util.Arrays;
 
 /**
  * Maps the rows of a table to those of its compacted copy, which lacks the rows that one snapshot
- * had replaced. The order of rows is preserved, and later rows are all retained. Immutable.
+ * had replaced. The copy begins with that snapshot's {@linkplain RecordTable#isCompactTombstone
+ * compact tombstones}, whose blocks then pack into a few bytes per row. The other rows are
+ * <i>retained</i> in their order, later rows included. Immutable.
  */
 public final class RowMapping {
   private final RecordTable source;
-  private final int sourceRowCount;
 
-  /** The retained rows. The bits from {@link #sourceRowCount} on are set. */
+  /** The retained rows. The bits from the snapshot's row count on are set. */
   private final long[] retainedWords;
 
-  /** Per word, and for the end: the number of replaced rows before it. */
-  private final int[] replacedCounts;
+  private final long[] tombstoneWords;
+
+  /** Per word, and for the end: the number of rows before it that are not retained. */
+  private final int[] removedCounts;
+
+  /** Per word, and for the end: the number of tombstones before it. */
+  private final int[] tombstoneCounts;
 
   RowMapping(ReplicaSnapshot snapshot) {
     source = snapshot.getTable();
-    sourceRowCount = snapshot.getRowCount();
-    retainedWords = new long[Math.ceilDiv(sourceRowCount, Long.SIZE)];
+    retainedWords = new long[Math.ceilDiv(snapshot.getRowCount(), Long.SIZE)];
+    tombstoneWords = new long[retainedWords.length];
     Arrays.fill(retainedWords, -1L);
-    for (int row = 0; row < sourceRowCount; row++) {
+    for (int row = 0; row < snapshot.getRowCount(); row++) {
       int previous = source.getPreviousRow(row);
       if (previous != NONE) {
         retainedWords[previous >>> 6] &= ~(1L << previous);
+        tombstoneWords[previous >>> 6] &= ~(1L << previous);
+      }
+      if (!snapshot.isLive(row) && source.isCompactTombstone(row)) {
+        retainedWords[row >>> 6] &= ~(1L << row);
+        tombstoneWords[row >>> 6] |= 1L << row;
       }
     }
-    replacedCounts = new int[retainedWords.length + 1];
+    removedCounts = new int[retainedWords.length + 1];
+    tombstoneCounts = new int[retainedWords.length + 1];
     for (int index = 0; index < retainedWords.length; index++) {
-      replacedCounts[index + 1] = replacedCounts[index] + Long.bitCount(~retainedWords[index]);
+      removedCounts[index + 1] = removedCounts[index] + Long.bitCount(~retainedWords[index]);
+      tombstoneCounts[index + 1] = tombstoneCounts[index] + Long.bitCount(tombstoneWords[index]);
     }
   }
 
@@ -44,14 +57,30 @@ public final class RowMapping {
     return (getRetainedWord(row >>> 6) & (1L << row)) != 0;
   }
 
+  boolean isTombstone(int row) {
+    return row >>> 6 < tombstoneWords.length && (tombstoneWords[row >>> 6] & (1L << row)) != 0;
+  }
+
+  int getTombstoneCount() {
+    return tombstoneCounts[tombstoneWords.length];
+  }
+
   /** Returns {@link #isRetained} of the 64 rows from {@code 64 * wordIndex}, lowest bit first. */
   long getRetainedWord(int wordIndex) {
     return wordIndex < retainedWords.length ? retainedWords[wordIndex] : -1L;
   }
 
+  /** Returns the new number of the first retained row from {@code row} on. */
   int countRetainedBefore(int row) {
     int wordIndex = Math.min(row >>> 6, retainedWords.length);
-    long replacedInWord = ~getRetainedWord(wordIndex) & ((1L << row) - 1);
-    return row - replacedCounts[wordIndex] - Long.bitCount(replacedInWord);
+    long removedInWord = ~getRetainedWord(wordIndex) & ((1L << row) - 1);
+    return getTombstoneCount() + row - removedCounts[wordIndex] - Long.bitCount(removedInWord);
+  }
+
+  /** Returns the new number of {@code row}, which is retained or a tombstone. */
+  int mapRow(int row) {
+    return isTombstone(row)
+        ? tombstoneCounts[row >>> 6] + Long.bitCount(tombstoneWords[row >>> 6] & ((1L << row) - 1))
+        : countRetainedBefore(row);
   }
 }

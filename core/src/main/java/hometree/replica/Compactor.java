@@ -2,6 +2,8 @@ package hometree.replica;
 
 import hometree.index.IndexCompaction;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.runtime.LoadSignal;
 import hometree.store.log.Manifest;
@@ -31,6 +33,9 @@ public final class Compactor {
   private static final int CHECKPOINT_GROWTH_DIVISOR = 4;
 
   private static final int GARBAGE_ROW_DIVISOR = 3;
+
+  /** A quiet device with a small index compacts this fraction of the least replaced rows. */
+  private static final int IDLE_GARBAGE_DIVISOR = 8;
 
   /** This many times the replaced rows that cause a compaction make it urgent. */
   private static final int URGENT_GARBAGE_FACTOR = 2;
@@ -62,6 +67,7 @@ public final class Compactor {
   private volatile long checkpointInUseUntilMillis = Long.MIN_VALUE;
   private long nextJobAtMillis = Long.MIN_VALUE;
   private long nextTrimAtMillis = Long.MIN_VALUE;
+  private long verifyStoreAtMillis;
   private long mergeCheckChangeCount;
   private boolean isScrubbing;
   private @Nullable VersionVector trimmedThrough;
@@ -79,6 +85,10 @@ public final class Compactor {
     this.heldByAll = heldByAll;
     batchesSinceCheckpoint = replica.storage.getBatchCountAtStart();
     load.recordBulkWork();
+    verifyStoreAtMillis =
+        replica.getStore().hasUnverifiedFiles()
+            ? environment.getMonotonicMillis() + QUIET_MILLIS
+            : Long.MAX_VALUE;
   }
 
   /** Makes the next job a checkpoint. Thread-safe. */
@@ -154,14 +164,28 @@ public final class Compactor {
       compaction = null;
     }
     long maxGarbageRowCount =
+        Math.max(
+            limits.minGarbageRows() / IDLE_GARBAGE_DIVISOR,
+            replica.getCompactedRowCount() / GARBAGE_ROW_DIVISOR);
+    long urgentGarbageRowCount =
         Math.max(limits.minGarbageRows(), snapshot.getRecordCount() / GARBAGE_ROW_DIVISOR);
     boolean isCompactionUrgent =
-        replica.getGarbageRowCount() > URGENT_GARBAGE_FACTOR * maxGarbageRowCount
+        replica.getReplacedRowCount() > URGENT_GARBAGE_FACTOR * urgentGarbageRowCount
             || (compaction != null && nowMillis - compactionStartMillis > MAX_COMPACTION_MILLIS);
     if (isUrgent) {
       writeCheckpoint(snapshot, () -> {});
+    } else if (nowMillis >= verifyStoreAtMillis) {
+      verifyStore();
     } else if (isCompactionUrgent) {
       compactIndex(snapshot, nowMillis, () -> {});
+    } else if (isQuiet() && compaction == null && replica.storage.images.isWriteDue(snapshot)) {
+      // This precedes the long jobs, so that a crash during them costs no rebuild.
+      runJob(
+          "storing the index",
+          () -> {
+            replica.storage.images.writeImage(snapshot, this::requireQuiet);
+            return () -> {};
+          });
     } else if (compaction == null && mayReplaceCheckpoint && (isLogLong || isFragmented)) {
       // This precedes a compaction, so that the two do not need their extra disk space at once.
       checkpointQuietMillis = Math.min(2 * checkpointQuietMillis, MAX_CHECKPOINT_QUIET_MILLIS);
@@ -176,13 +200,6 @@ public final class Compactor {
     } else if (isQuiet()
         && (compaction != null || replica.getGarbageRowCount() > maxGarbageRowCount)) {
       compactIndex(snapshot, nowMillis, this::requireQuiet);
-    } else if (isQuiet() && replica.storage.images.isWriteDue(snapshot)) {
-      runJob(
-          "storing the index",
-          () -> {
-            replica.storage.images.writeImage(snapshot, this::requireQuiet);
-            return () -> {};
-          });
     }
   }
 
@@ -209,9 +226,33 @@ public final class Compactor {
     }
   }
 
+  private void verifyStore() {
+    runJob(
+        "verifying the store",
+        () -> {
+          try {
+            if (!replica.storage.verifyStore()) {
+              requestCheckpoint();
+            }
+          } catch (HometreeException e) {
+            LOG.error("cannot verify the store: {}", e.getMessage());
+            if (e.getCode() == ErrorCode.DAMAGED_DATA) {
+              replica.requestReopen();
+            }
+          }
+          return () -> verifyStoreAtMillis = Long.MAX_VALUE;
+        });
+  }
+
   private void rebuildIndex() {
     compaction = null;
-    runJob("rebuilding the index", replica::prepareRebuiltIndex, replica::requestReopen);
+    runJob(
+        "rebuilding the index",
+        () -> {
+          replica.storage.images.deleteImage();
+          return replica.prepareRebuiltIndex();
+        },
+        replica::requestReopen);
   }
 
   private boolean isQuiet() {

@@ -60,17 +60,21 @@ final class ImageKeeper {
     minChangeCount = environment.limits().commitChanges();
   }
 
-  /** Returns the index of the whole store, or deletes an unusable image and returns null. */
-  @Nullable Restored restoreIndex() {
+  /**
+   * Returns the index of the whole store, or deletes an unusable image and returns null. {@code
+   * readsChunks} is that of {@link IndexLoader#scanStore}.
+   */
+  @Nullable Restored restoreIndex(boolean readsChunks) {
     if (store == null) {
       return null;
     }
     try {
       IndexWriter index = IndexImage.readImage(store);
       if (index != null) {
-        return replayLog(index, loader.scanStore());
+        return replayLog(index, loader.scanStore(readsChunks));
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | InternalError e) {
+      // The error is SIGBUS: a mapped page is unreadable.
       LOG.info("rebuilding the index, because its image is unusable: {}", e.getMessage());
     }
     store.deleteManifest();
@@ -125,16 +129,29 @@ final class ImageKeeper {
     isClosing = true;
     synchronized (this) {
       ReplicaSnapshot snapshot = snapshots.get();
-      if (isWriteDue(snapshot)) {
+      if (snapshot.getTable().isDamaged()) {
+        deleteImage();
+      } else if (isWriteDue(snapshot) || hasMoved(snapshot)) {
         writeImage(snapshot, () -> {});
       }
       isClosed = true;
     }
   }
 
+  /** Replaying even one batch loads and interprets the decoder, which a start otherwise defers. */
+  private boolean hasMoved(ReplicaSnapshot snapshot) {
+    Position stored = position;
+    return stored != null && snapshot.getChangeCount() > stored.changeCount;
+  }
+
   /** Makes the next start rebuild the index. */
   synchronized void discardImage() {
     isClosed = true;
+    deleteImage();
+  }
+
+  /** Makes a start rebuild the index until the next image is written. Never waits for a write. */
+  void deleteImage() {
     if (store != null) {
       store.deleteManifest();
     }
@@ -145,14 +162,12 @@ final class ImageKeeper {
     if (!scan.positions().covers(image.getVector())) {
       throw new MalformedDataException("the image holds changes that the store lacks");
     }
-    if (!checkpoints.getCommitted().stream()
-        .allMatch(item -> image.covers(item.getLastManifest().vector()))) {
-      throw new MalformedDataException("the image is older than a checkpoint");
-    }
     loader.loadIntact(index);
     if (!index.covers(scan.positions().getVector())) {
       throw new MalformedDataException("the log does not continue the image");
     }
+    index.createSnapshot().getHousehold();
+    image.getTable().getVerifier().requireIntact();
     position = Position.of(image);
     return new Restored(index, scan.batchCount());
   }

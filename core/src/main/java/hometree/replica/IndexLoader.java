@@ -80,22 +80,39 @@ public final class IndexLoader {
 
   /** Applies every stored change that {@code index} lacks, and throws if any is damaged. */
   void loadIntact(IndexWriter index) {
+    // If the log continues the index, it has fewer revisions than the chunks that they are in.
+    load(
+        index,
+        _ -> true,
+        IndexLoader::rethrowDamage,
+        _ -> {},
+        batches -> applyBatches(index, batches));
+    if (checkpoints.getCommitted().stream()
+        .allMatch(item -> index.covers(item.getLastManifest().vector()))) {
+      return;
+    }
     load(index, _ -> true, IndexLoader::rethrowDamage);
   }
 
   /**
    * Verifies the checksum of everything that loading an empty index would read, without decoding.
    *
+   * @param readsChunks false to take the chunks of checkpoints as intact
    * @throws MalformedDataException if that load would leave out a stored change
    */
-  StoreScan scanStore() {
+  StoreScan scanStore(boolean readsChunks) {
     IndexWriter positions = new IndexWriter(PageAllocator.HEAP);
     Result result =
         load(
             positions,
             _ -> true,
             IndexLoader::rethrowDamage,
-            installation -> skipInstallation(positions, installation),
+            installation -> {
+              if (readsChunks) {
+                verifyChunks(installation);
+              }
+              skipInstallation(positions, installation);
+            },
             batches -> batches.forEach(batch -> skipBatch(positions, batch)));
     if (!result.orphaned.isEmpty()) {
       throw new MalformedDataException("the log has a gap");
@@ -181,8 +198,12 @@ public final class IndexLoader {
     try {
       for (Installation.Stage stage : installation.stages()) {
         stage.manifest().streams().forEach(index::addStream);
-        mergeChunks(
-            index, stage.manifest(), stage.storedChunks().stream().boxed().toList(), () -> {});
+        List<Integer> chunks =
+            stage.storedChunks().stream()
+                .filter(chunk -> !index.covers(stage.manifest().chunks().get(chunk).mentioned()))
+                .boxed()
+                .toList();
+        mergeChunks(index, stage.manifest(), chunks, () -> {});
       }
     } catch (MalformedDataException e) {
       throw new DamagedInstallationException(installation.id(), e);
@@ -229,14 +250,20 @@ public final class IndexLoader {
     throw new MalformedDataException("log entry " + last + " is damaged: " + cause.getMessage());
   }
 
-  private void skipInstallation(IndexWriter positions, Installation installation) {
+  /** Throws {@link MalformedDataException} if a chunk is missing or fails its checksum. */
+  void verifyChunks(Installation installation) {
     for (Installation.Stage stage : installation.stages()) {
       long checkpointId = stage.manifest().checkpointId();
-      stage.manifest().streams().forEach(positions::addStream);
       stage.storedChunks().stream()
           .forEach(
               chunk -> ByteReader.ofChecksummed(checkpoints.readStoredChunk(checkpointId, chunk)));
     }
+  }
+
+  private static void skipInstallation(IndexWriter positions, Installation installation) {
+    installation
+        .stages()
+        .forEach(stage -> stage.manifest().streams().forEach(positions::addStream));
     installation.getLastManifest().vector().getEntries().forEach(positions::advanceStream);
   }
 

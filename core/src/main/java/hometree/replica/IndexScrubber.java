@@ -4,7 +4,7 @@ import hometree.index.RecordTable;
 import java.util.function.Supplier;
 
 /**
- * Verifies every page of the index soon after a client has read from it, and never otherwise. See
+ * Verifies every page of the index soon after a start, or after a client has read from it. See
  * {@code journal/index-integrity.md}. Thread-safe.
  */
 final class IndexScrubber {
@@ -14,12 +14,21 @@ final class IndexScrubber {
   /** A scrub during which the process was frozen appears to have taken hours. */
   private static final long MAX_PAUSE_MILLIS = 120_000;
 
+  /** The first requests after a start need the processors and the disk. */
+  private static final long START_DELAY_MILLIS = 3000;
+
   private final Environment environment;
   private volatile boolean hasUnverifiedRead;
   private volatile long nextScrubAtMillis = Long.MIN_VALUE;
 
   IndexScrubber(Environment environment) {
     this.environment = environment;
+  }
+
+  /** Declares that the start has not verified every page of the image. */
+  void recordUnverifiedImage() {
+    nextScrubAtMillis = environment.getMonotonicMillis() + START_DELAY_MILLIS;
+    hasUnverifiedRead = true;
   }
 
   void recordRead() {

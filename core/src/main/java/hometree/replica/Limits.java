@@ -12,7 +12,7 @@ package hometree.replica;
  * @param maxLogBytes the log size at which it is trimmed even though a member lacks part of it
  * @param maxLogStreams the number of streams in the log that has the same effect, or causes a
  *     checkpoint: a peer requests each stream separately
- * @param minGarbageRows the least number of replaced rows that causes a compaction of the index
+ * @param minGarbageRows the least number of replaced rows that causes a compaction of a busy index
  * @param transferWindowChunks the most chunks that a state transfer has requested and not received
  * @param transferIntervalMillis the time over which a state transfer measures its source's rate
  */

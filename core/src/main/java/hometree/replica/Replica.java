@@ -158,6 +158,9 @@ public final class Replica {
     storage = new ReplicaStorage(store, environment);
     ReplicaStorage.Loaded loaded = storage.loadAtStart();
     index = loaded.index();
+    if (index.hasUnverifiedPages()) {
+      scrubber.recordUnverifiedImage();
+    }
     receivedBatches = loaded.orphanedBatches();
     pipeline =
         new ReceivePipeline(
@@ -333,6 +336,15 @@ public final class Replica {
 
   public int getGarbageRowCount() {
     return index.getGarbageRowCount();
+  }
+
+  /** As {@link #getGarbageRowCount}, without the tombstones. */
+  int getReplacedRowCount() {
+    return index.getGarbageRowCount() - index.getLooseTombstoneCount();
+  }
+
+  int getCompactedRowCount() {
+    return index.getCompactedRowCount();
   }
 
   /** Queues {@code batch} for the next commit after which it is applicable. */

@@ -99,7 +99,7 @@ public final class ReplicaStorage {
 
   /** Loads everything that is intact. What is damaged is left for peers to supply again. */
   synchronized Loaded loadAtStart() {
-    ImageKeeper.Restored restored = images.restoreIndex();
+    ImageKeeper.Restored restored = images.restoreIndex(!store.hasUnverifiedFiles());
     if (restored != null) {
       batchCountAtStart = restored.batchCount();
       return new Loaded(restored.index(), new BatchQueue());
@@ -127,6 +127,25 @@ public final class ReplicaStorage {
       } catch (IndexLoader.DamagedInstallationException e) {
         reportDamage(e);
         checkpoints.removeIf(installation -> installation.id() == e.installationId);
+      }
+    }
+  }
+
+  /**
+   * Makes the checks that a start with a large store leaves out, and returns whether every chunk is
+   * intact.
+   *
+   * @throws HometreeException with {@code DAMAGED_DATA} if both copies of the store are damaged
+   */
+  boolean verifyStore() {
+    store.verifyChecksums();
+    synchronized (this) {
+      try {
+        checkpoints.getCommitted().forEach(loader::verifyChunks);
+        return true;
+      } catch (MalformedDataException e) {
+        LOG.error("a checkpoint is damaged, and is replaced from the index: {}", e.getMessage());
+        return false;
       }
     }
   }

@@ -37,9 +37,9 @@ import org.slf4j.LoggerFactory;
  * One pass over this device's orphaned batches, which writes each edit that has no copy yet as a
  * new change. An edit of a record that the replica lacks is <i>deferred</i> to a later pass, and
  * its batch becomes one of the {@link SharedOrphans}. Only the first pass, which precedes any scan,
- * copies disk entries. The annotations of an entry of this device that gets no copy go to a deleted
- * <i>substitute</i>, which the scanner then matches like any missing file, or else {@link
- * SubstituteMerger} merges.
+ * copies disk entries, and only those that an edit follows. The annotations of an entry of this
+ * device that gets no copy go to a deleted <i>substitute</i>, which the scanner then matches like
+ * any missing file, or else {@link SubstituteMerger} merges.
  */
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
@@ -74,6 +74,9 @@ public final class Salvager {
 
   /** The batches to share before any copy is written. */
   private List<Batch> unsharedBatches;
+
+  /** The new batches up to the last with a person's edit, by their last change. */
+  private final Set<Id> batchesBeforeEdits;
 
   private List<Batch> remainingBatches;
   private boolean hasVolumesOrMarkers;
@@ -117,6 +120,12 @@ public final class Salvager {
             .sorted(Comparator.comparing(batch -> streamStartMillis.get(batch.getLast().stream())))
             .toList();
     unsharedBatches = selectBatchesToShare(batches, remainingBatches);
+    batchesBeforeEdits =
+        remainingBatches.reversed().stream()
+            .dropWhile(batch -> !orphans.isNew(batch) || !hasPersonalEdit(batch))
+            .filter(orphans::isNew)
+            .map(Batch::getLast)
+            .collect(Collectors.toSet());
   }
 
   /** Returns those of {@code ordered} up to the last with an edit that may get no exact copy. */
@@ -139,6 +148,13 @@ public final class Salvager {
       }
     }
     return List.of();
+  }
+
+  private static boolean hasPersonalEdit(Batch batch) {
+    return batch.decodeChanges().stream()
+        .map(Change::revision)
+        .anyMatch(revision ->
+            !revision.body().type().isDiskEntry() && Fields.isVisible(revision.key().field()));
   }
 
   private static boolean needsOriginal(Change change, Predicate<Id> isLost) {
@@ -278,7 +294,8 @@ public final class Salvager {
         Revision revision = change.revision();
         if (!revision.body().type().isDiskEntry()) {
           rewrite(change);
-        } else if (orphans.isNew(batch) && !transaction.getSnapshot().covers(revision.id())) {
+        } else if (batchesBeforeEdits.contains(batch.getLast())
+            && !transaction.getSnapshot().covers(revision.id())) {
           changedEntries.remove(translate(revision.key().subject()));
           copyDiskChange(revision, changedEntries);
         }

@@ -23,7 +23,17 @@ public final class ApplyThread implements Executor, AutoCloseable {
           TimeUnit.NANOSECONDS,
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("apply-", 0).daemon().factory());
+  private final Runnable beforeHalt;
   private volatile boolean isClosed;
+
+  public ApplyThread() {
+    this(() -> {});
+  }
+
+  /** {@code beforeHalt} removes what could make the next start fail in the same way. */
+  public ApplyThread(Runnable beforeHalt) {
+    this.beforeHalt = beforeHalt;
+  }
 
   @Override
   public void execute(Runnable task) {
@@ -54,6 +64,7 @@ public final class ApplyThread implements Executor, AutoCloseable {
       }
       try {
         LOG.error("the index may be inconsistent, so hometree stops; a restart reloads it", e);
+        beforeHalt.run();
       } finally {
         Runtime.getRuntime().halt(1);
       }

@@ -37,6 +37,11 @@ public interface KeyValueStore extends AutoCloseable {
   /** Reads all of the store's files, and throws for damage that it cannot repair. */
   default void verifyChecksums() {}
 
+  /** Returns whether opening the store has left {@link #verifyChecksums} to the caller. */
+  default boolean hasUnverifiedFiles() {
+    return false;
+  }
+
   @Override
   void close();
 

@@ -154,6 +154,11 @@ public final class MirroredKeyValueStore implements KeyValueStore {
     runOnEachStore(KeyValueStore::verifyChecksums);
   }
 
+  @Override
+  public boolean hasUnverifiedFiles() {
+    return currentStores.stream().anyMatch(KeyValueStore::hasUnverifiedFiles);
+  }
+
   private void runOnEachStore(Consumer<KeyValueStore> action) {
     for (KeyValueStore store : currentStores) {
       try {

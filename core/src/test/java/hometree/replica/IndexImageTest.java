@@ -2,9 +2,11 @@ package hometree.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
+import hometree.index.DamagedIndexException;
 import hometree.index.FileImageStore;
 import hometree.index.IndexCompaction;
 import hometree.index.OffHeapPageAllocator;
@@ -21,6 +23,7 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MemoryKeyValueStore;
+import hometree.tree.TreeFixture;
 import hometree.tree.column.Names;
 import hometree.tree.column.ReferenceOrder;
 import hometree.tree.column.RowColumns;
@@ -35,6 +38,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -161,7 +165,7 @@ class IndexImageTest {
   }
 
   @Test
-  void rebuildsTheImageOfAnotherBuild() throws IOException {
+  void rebuildsAnImageOfAnotherFormat() throws IOException {
     ByteReader reader = ByteReader.ofChecksummed(Files.readAllBytes(getManifest()));
     ByteWriter writer = new ByteWriter().writeString(reader.readString() + " other");
     while (reader.hasRemaining()) {
@@ -179,11 +183,125 @@ class IndexImageTest {
   }
 
   @Test
-  void rebuildsAnImageThatIsOlderThanTheCheckpoint() {
+  void continuesAnImageThatIsOlderThanTheCheckpointAndTheLog() {
     writeDirectory();
     replica.storage.writeCheckpoint(replica.getSnapshot(), 1, Runnable::run, () -> {});
     replica.storage.trimLog(replica.getSnapshot().getFullVector(), false);
-    assertRestartRebuilds();
+    assertRestartUsesImage();
+  }
+
+  @Test
+  void damageToALargeImageIsFoundByTheFirstRead() throws IOException {
+    writeLargeImage(true);
+    restartReplica();
+    RecordTable table = replica.getSnapshot().getTable();
+    assertThat(getManifest()).exists();
+    assertThat(table.isDamaged()).isFalse();
+
+    assertThatThrownBy(this::describeRows).isInstanceOf(DamagedIndexException.class);
+    replica.closeIndexImage();
+    assertThat(getManifest()).doesNotExist();
+  }
+
+  @Test
+  void unsyncedPagesOfALargeImageAreVerifiedAtStart() throws IOException {
+    writeLargeImage(false);
+    restartReplica();
+    assertThat(getManifest()).doesNotExist();
+    assertThat(replica.verify()).isEmpty();
+  }
+
+  @Test
+  void storedLinksFollowChangesAcrossImagesAndRestarts() {
+    Random random = new Random(1);
+    List<Id> entries = new ArrayList<>();
+    restartReplica();
+    for (int round = 0; round < 8; round++) {
+      changeEntries(entries, random);
+      ReplicaSnapshot snapshot = replica.getSnapshot();
+      changeEntries(entries, random);
+      replica.storage.images.writeImage(snapshot, () -> {});
+      if (round == 4) {
+        replica.prepareReplacement(new IndexCompaction(replica.getSnapshot()), () -> {}).run();
+      } else if (round % 3 != 0) {
+        expectedRows = describeRows();
+        assertRestartUsesImage();
+      }
+    }
+  }
+
+  @Test
+  void compactionPacksDeletedFilesThatLieBetweenLiveOnes() throws IOException {
+    restartReplica();
+    Random random = new Random(1);
+    List<Id> deleted = new ArrayList<>();
+    for (int round = 0; round < 1000; round++) {
+      replica.write(transaction -> {
+        for (int count = 0; count < 50; count++) {
+          Body body = TreeFixture.createFileBody(Id.NONE, "job", random.nextInt(1 << 30));
+          Id file = transaction.create(body);
+          if (count > 0) {
+            transaction.put(RecordKey.ofEntity(file), Body.ofTombstone(RecordType.FILE));
+            deleted.add(file);
+          }
+        }
+        return true;
+      });
+    }
+    expectedRows = describeRows();
+    String digest = replica.getSnapshot().getDigest();
+    long initialBytes = countPageBytes();
+    replica.prepareReplacement(new IndexCompaction(replica.getSnapshot()), () -> {}).run();
+    writeImage();
+
+    assertThat(countPageBytes() - initialBytes).isLessThan(12L * deleted.size());
+    assertThat(replica.getSnapshot().getDigest()).isEqualTo(digest);
+    assertRestartUsesImage();
+
+    Body restored = TreeFixture.createFileBody(Id.NONE, "restored", 1);
+    replica.write(transaction -> transaction.put(RecordKey.ofEntity(deleted.get(7)), restored));
+    assertThat(replica.verify()).isEmpty();
+  }
+
+  private long countPageBytes() throws IOException {
+    return listPages().stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  /** Creates, moves and tags entries in several pages of each link array. */
+  private void changeEntries(List<Id> entries, Random random) {
+    replica.write(transaction -> {
+      for (int count = 0; count < 1500; count++) {
+        Id parent = entries.isEmpty() ? Id.NONE : entries.get(random.nextInt(entries.size()));
+        Body body = Body.of(RecordType.DIRECTORY, parent, new byte[] {'d'});
+        entries.add(transaction.create(body));
+        if (count % 100 == 0) {
+          Id other = entries.get(random.nextInt(entries.size()));
+          transaction.put(RecordKey.ofEntity(other), body);
+          transaction.put(new RecordKey(parent, "tag:" + random.nextInt(3)), Body.ofText(""));
+        }
+      }
+      return true;
+    });
+  }
+
+  /** Stores 18 MB of values, and overwrites some in the middle of each of their files. */
+  private void writeLargeImage(boolean isSynced) throws IOException {
+    restartReplica();
+    for (int count = 0; count < 600; count++) {
+      Body body = Body.of(RecordType.FILE, Id.NONE, "v".repeat(30_000).getBytes(UTF_8));
+      replica.write(transaction -> transaction.create(body));
+    }
+    if (isSynced) {
+      writeImage();
+    }
+    replica.closeIndexImage();
+    for (Path file : listPages()) {
+      if (Files.size(file) > 2 << 20) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.write(ByteBuffer.allocate(8), 1 << 20);
+        }
+      }
+    }
   }
 
   @Test
@@ -232,8 +350,9 @@ class IndexImageTest {
     writeImage();
     assertThat(listPages())
         .filteredOn(previousPages::contains)
-        .as("the pages of record keys and field names, which both tables share")
-        .hasSize(2);
+        .as(
+            "the files of record keys, property links, their headers and field names, which both tables share")
+        .hasSize(5);
     assertRestartUsesImage();
   }
 
@@ -267,7 +386,7 @@ class IndexImageTest {
     assertThat(replica.getSnapshot().getFileCount()).isEqualTo(before.getFileCount());
   }
 
-  /** Reads every record through the link arrays, which a start from an image recomputes. */
+  /** Reads every record through the link arrays, which an image stores. */
   private List<String> describeRows() {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     RecordTable table = snapshot.getTable();

@@ -184,6 +184,7 @@ class SalvageTest {
           return transaction.put(
               RecordKey.ofEntity(photos.get(1)), TreeFixture.createFileBody(volume, "a", 1));
         });
+    createFolder(Id.NONE, "Later");
     salvageEdits();
 
     String root = "/Devices/laptop/disk";
@@ -200,6 +201,8 @@ class SalvageTest {
     network.runFor(1000);
     absent.isRunning = false;
     network.createFiles(author, 1);
+    createFolder(Id.NONE, "Later");
+    network.createFiles(author, 1);
     restartWithDamage();
     List<Long> fileCountsWhenReady = new ArrayList<>();
     author.replica.addListener(snapshot -> {
@@ -211,6 +214,7 @@ class SalvageTest {
     network.runFor(3000);
     network.setNote(author, "note", "after the salvage");
 
+    // No edit follows the last file, so it is left to the scanner.
     assertThat(fileCountsWhenReady).containsOnly(files.size() + 1L);
   }
 
@@ -460,6 +464,7 @@ class SalvageTest {
     putBody(author, RecordKey.ofEntity(file), TreeFixture.createFileBody(inner, "final", 7));
     putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("salvaged"));
     putBody(author, RecordKey.ofEntity(file), Body.ofTombstone(RecordType.FILE));
+    createFolder(Id.NONE, "Later");
     salvageEdits();
 
     assertThat(new Tree(peer.replica).getView().listMissing(null, 10, null).entries())
@@ -521,6 +526,7 @@ class SalvageTest {
 
     // The original has arrived too, and equal leaves are no conflict.
     assertThat(readFileNotes(key.subject())).containsOnly("second");
+    assertThat(new Tree(peer.replica).getView().listConflicts(10, null).entries()).isEmpty();
   }
 
   @Test

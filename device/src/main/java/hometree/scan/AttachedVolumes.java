@@ -26,6 +26,7 @@ import hometree.scan.read.LocalFiles;
 import hometree.scan.read.VerifiedFiles;
 import hometree.scan.status.IgnoreOptions;
 import hometree.scan.status.ScanStoppedException;
+import hometree.scan.status.VolumeActivity;
 import hometree.scan.status.VolumeStatus;
 import hometree.scan.status.VolumeStatus.State;
 import hometree.scan.volume.Attachment;
@@ -209,6 +210,11 @@ final class AttachedVolumes implements VolumeManager {
         .map(VolumeScanner::getStatus)
         .sorted(Comparator.comparing(VolumeStatus::name))
         .toList();
+  }
+
+  @Override
+  public List<VolumeActivity> listActivities() {
+    return listActiveScanners().stream().map(VolumeScanner::describeActivity).toList();
   }
 
   @Override

@@ -9,6 +9,7 @@ import hometree.scan.disk.VolumeFileSystemProvider;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.read.LocalFiles;
 import hometree.scan.status.IgnoreOptions;
+import hometree.scan.status.VolumeActivity;
 import hometree.scan.status.VolumeStatus;
 import hometree.scan.volume.DriveBundles;
 import java.nio.file.Path;
@@ -92,6 +93,9 @@ public interface VolumeManager extends AutoCloseable {
 
   /** Returns the attached volumes in name order. Does no I/O. */
   List<VolumeStatus> listVolumes();
+
+  /** As {@link #listVolumes}, in no order, and without waiting for a scanner's tables. */
+  List<VolumeActivity> listActivities();
 
   /** Returns one line for each volume that blocks, or that a restore has detached. Does no I/O. */
   List<String> listWarnings();

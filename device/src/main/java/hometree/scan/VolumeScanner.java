@@ -34,6 +34,7 @@ import hometree.scan.read.LocalFiles;
 import hometree.scan.read.ScannedVolume;
 import hometree.scan.status.ScanReport;
 import hometree.scan.status.ScanStoppedException;
+import hometree.scan.status.VolumeActivity;
 import hometree.scan.status.VolumeStatus;
 import hometree.scan.status.VolumeStatus.State;
 import hometree.scan.volume.Attachment;
@@ -267,6 +268,12 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     return disk.queue().getMonitor().isBlocked()
         ? new Activity(State.UNAVAILABLE, describeBlockedDisk())
         : activity;
+  }
+
+  VolumeActivity describeActivity() {
+    Activity current = getActivity();
+    return new VolumeActivity(
+        context.volume(), attachment.root(), isPortable(), current.state(), current.message());
   }
 
   @Override

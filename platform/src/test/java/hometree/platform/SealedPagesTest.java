@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -59,6 +60,23 @@ class SealedPagesTest {
     FileImageStore store = createStore(Runnable::run);
     store.writePage(fillPage(store), PAGE_BYTES / 2, PAGE_BYTES, false);
     assertPagesAreIntact();
+  }
+
+  @Test
+  void sixtyFourPagesOfAColumnAreOneMapping() throws IOException {
+    FileImageStore store = createStore(Runnable::run);
+    for (int index = 0; index < 2 * 64; index++) {
+      Page page =
+          index == 0 ? store.allocateColumnPage(1 << 16) : store.allocateNextPage(pages.getLast());
+      page.getBuffer().putLong(0, index);
+      pages.add(page);
+      store.writePage(page, 0, 1 << 16, false);
+    }
+
+    assertThat(countMappedFiles()).isEqualTo(2);
+    assertThat(pages)
+        .map(page -> page.getBuffer().getLong(0))
+        .isEqualTo(LongStream.range(0, 2 * 64).boxed().toList());
   }
 
   private FileImageStore createStore(Executor sealExecutor) {

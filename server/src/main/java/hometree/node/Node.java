@@ -12,6 +12,8 @@ import hometree.index.OffHeapPageAllocator;
 import hometree.index.ReplicaSnapshot;
 import hometree.managed.ManagedVolumes;
 import hometree.model.DeviceId;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.node.bundle.BundleService;
 import hometree.node.bundle.PortableDrives;
 import hometree.platform.Platform;
@@ -35,6 +37,7 @@ import hometree.transport.tls.DeviceKey;
 import hometree.transport.tls.Tls;
 import hometree.tree.service.Tree;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -86,7 +89,11 @@ public final class Node implements AutoCloseable {
   private final PinManager pins;
   private final BackupService backups;
 
-  private Node(Path home, TransportOptions options, Deque<AutoCloseable> resources) {
+  private Node(
+      Path home,
+      TransportOptions options,
+      boolean isDamageSuspected,
+      Deque<AutoCloseable> resources) {
     this.resources = resources;
     directory = registerForClose(StateDirectory.open(home));
     Identity identity = Identity.load(directory);
@@ -100,18 +107,24 @@ public final class Node implements AutoCloseable {
     KeyValueStore store =
         registerForClose(
             StoreOpener.openStore(
-                directory, Futures.awaitResult(key).getDeviceId(), this::updateStoreWarnings));
+                directory,
+                Futures.awaitResult(key).getDeviceId(),
+                this::updateStoreWarnings,
+                isDamageSuspected));
     updateStoreWarnings();
 
+    FileImageStore images =
+        new FileImageStore(
+            directory.getIndexPath(),
+            new OffHeapPageAllocator(directory.getPath()),
+            Platform.detectPlatform().getPageMemory(),
+            scheduler.createExecutor(WorkClass.BLOCKING, 1));
+    if (isDamageSuspected) {
+      images.deleteManifest();
+    }
     Environment environment =
         Environment.ofSystem(
-            registerForClose(new ApplyThread()),
-            scheduler,
-            new FileImageStore(
-                directory.getIndexPath(),
-                new OffHeapPageAllocator(directory.getPath()),
-                Platform.detectPlatform().getPageMemory(),
-                scheduler.createExecutor(WorkClass.BLOCKING, 1)));
+            registerForClose(new ApplyThread(images::deleteManifest)), scheduler, images);
     replica = Replica.open(store, Futures.awaitResult(key).getDeviceId(), environment);
     registerForClose(replica::closeIndexImage);
     background.execute(ColumnCompression::warmUp);
@@ -178,7 +191,7 @@ public final class Node implements AutoCloseable {
         registerForClose(
             new ManagedVolumes(volumes, Platform.detectPlatform()::openDirectory, scheduler));
     RollbackWitness witness =
-        registerForClose(new RollbackWitness(replica, gate, volumes::listVolumes));
+        registerForClose(new RollbackWitness(replica, gate, volumes::listActivities));
     gate.setWitness(witness);
     comparer =
         registerForClose(
@@ -249,12 +262,32 @@ public final class Node implements AutoCloseable {
 
   /** Locks {@code home}, loads the replica and starts syncing and scanning. */
   public static Node start(Path home, TransportOptions options) {
+    return start(home, options, false);
+  }
+
+  /**
+   * As the other form. A start reads only what it needs of a large store and of its index, unless
+   * {@code isDamageSuspected}: it then verifies the store and rebuilds the index.
+   */
+  public static Node start(Path home, TransportOptions options, boolean isDamageSuspected) {
     Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+    Path manifest = StateDirectory.getIndexManifestPath(home);
     try {
-      return new Node(home, options, resources);
-    } catch (RuntimeException e) {
+      return new Node(home, options, isDamageSuspected, resources);
+    } catch (RuntimeException | InternalError e) {
+      boolean hadImage = Files.exists(manifest);
       closeAll(resources);
-      throw e;
+      // The error is SIGBUS. Closing deletes the image if a read has found damage in it.
+      boolean isDamaged =
+          e instanceof InternalError
+              || (e instanceof HometreeException failure
+                  && failure.getCode() == ErrorCode.DAMAGED_DATA)
+              || (hadImage && Files.notExists(manifest));
+      if (isDamageSuspected || !isDamaged) {
+        throw e;
+      }
+      LoggerFactory.getLogger(Node.class).warn("starting again to repair damage: {}", e.toString());
+      return start(home, options, true);
     }
   }
 

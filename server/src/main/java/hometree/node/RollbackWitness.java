@@ -16,6 +16,7 @@ import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
 import hometree.scan.disk.MarkerDirectories;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.status.VolumeActivity;
 import hometree.scan.status.VolumeStatus;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
@@ -54,7 +55,7 @@ final class RollbackWitness implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMillis(250);
 
   /** An acknowledgement does not wait longer for a disk that sleeps or blocks. */
-  private static final Duration EDIT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration EDIT_TIMEOUT = Duration.ofMillis(25);
 
   private static final List<String> ACCESS_PREFIXES =
       List.of(
@@ -74,7 +75,7 @@ final class RollbackWitness implements AutoCloseable {
 
   private final Replica replica;
   private final SessionGate gate;
-  private final Supplier<List<VolumeStatus>> listVolumes;
+  private final Supplier<List<VolumeActivity>> listVolumes;
   private final Executor executor;
   private final Job job;
   private final Consumer<ReplicaSnapshot> listener;
@@ -87,13 +88,13 @@ final class RollbackWitness implements AutoCloseable {
   private final AtomicLong editCount = new AtomicLong();
   private volatile @Nullable Household seenHousehold;
 
-  RollbackWitness(Replica replica, SessionGate gate, Supplier<List<VolumeStatus>> listVolumes) {
+  RollbackWitness(Replica replica, SessionGate gate, Supplier<List<VolumeActivity>> listVolumes) {
     this.replica = replica;
     this.gate = gate;
     this.listVolumes = listVolumes;
     Scheduler scheduler = replica.environment.scheduler();
     executor = scheduler.getExecutor(WorkClass.BLOCKING);
-    for (VolumeStatus volume : listFixedVolumes()) {
+    for (VolumeActivity volume : listFixedVolumes()) {
       firstReads.put(volume.id(), startRead(volume));
     }
     tasks.putAll(firstReads);
@@ -177,7 +178,7 @@ final class RollbackWitness implements AutoCloseable {
             computeDigest(snapshot),
             snapshot.getVector(),
             snapshot.getHousehold().getActiveMembers().size() > 1);
-    for (VolumeStatus volume : listFixedVolumes()) {
+    for (VolumeActivity volume : listFixedVolumes()) {
       CompletableFuture<Content> task = tasks.computeIfAbsent(volume.id(), _ -> startRead(volume));
       if (!task.isDone() || !isOwnDisk(volume, task.join())) {
         continue;
@@ -201,13 +202,13 @@ final class RollbackWitness implements AutoCloseable {
   }
 
   /** The scanner of a waiting volume may not have recognised its disk yet. */
-  private static boolean isOwnDisk(VolumeStatus volume, Content stored) {
+  private static boolean isOwnDisk(VolumeActivity volume, Content stored) {
     return volume.state() == VolumeStatus.State.WAITING
         ? !stored.equals(Content.NONE)
         : volume.message() == null;
   }
 
-  private CompletableFuture<Content> startRead(VolumeStatus volume) {
+  private CompletableFuture<Content> startRead(VolumeActivity volume) {
     return CompletableFuture.supplyAsync(
         () -> {
           Content content = readFile(getFile(volume));
@@ -236,7 +237,7 @@ final class RollbackWitness implements AutoCloseable {
   }
 
   /** A disk that is read-only or full is tried again with the next change. */
-  private Content writeFile(VolumeStatus volume, Content old, Content content) {
+  private Content writeFile(VolumeActivity volume, Content old, Content content) {
     if (replica.getRollbackStatus().isRestricted()) {
       return old;
     }
@@ -276,15 +277,15 @@ final class RollbackWitness implements AutoCloseable {
     return digest[0];
   }
 
-  private List<VolumeStatus> listFixedVolumes() {
+  private List<VolumeActivity> listFixedVolumes() {
     return listVolumes.get().stream().filter(volume -> !volume.portable()).toList();
   }
 
-  private static Path getDirectory(VolumeStatus volume) {
-    return Path.of(volume.path(), VolumeFileSystem.MARKER_DIRECTORY);
+  private static Path getDirectory(VolumeActivity volume) {
+    return volume.root().resolve(VolumeFileSystem.MARKER_DIRECTORY);
   }
 
-  private static Path getFile(VolumeStatus volume) {
+  private static Path getFile(VolumeActivity volume) {
     return getDirectory(volume).resolve(FILE_NAME);
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import hometree.index.FileImageStore;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.platform.Platform;
@@ -205,6 +206,10 @@ public final class StateDirectory implements AutoCloseable {
 
   Path getCachePath() {
     return path.resolve("cache");
+  }
+
+  static Path getIndexManifestPath(Path home) {
+    return home.resolve("index").resolve(FileImageStore.MANIFEST_NAME);
   }
 
   Path getIndexPath() {

@@ -33,6 +33,9 @@ final class StoreOpener {
   private static final Logger LOG = LoggerFactory.getLogger(StoreOpener.class);
   private static final String DAMAGED_PREFIX = "store.damaged-";
 
+  /** Verifying a copy of this size takes about 10 ms from the page cache. */
+  private static final long MAX_VERIFIED_BYTES = 16 << 20;
+
   /** The complete result of a salvage, until it has replaced both copies. */
   private static final String SALVAGED_NAME = "store.salvaged";
 
@@ -41,15 +44,20 @@ final class StoreOpener {
 
   private StoreOpener() {}
 
-  /** {@code onReplacement} runs whenever one copy is replaced, which changes the warnings. */
-  static KeyValueStore openStore(StateDirectory directory, DeviceId owner, Runnable onReplacement) {
+  /**
+   * {@code onReplacement} runs whenever one copy is replaced, which changes the warnings. Unless
+   * {@code isDamageSuspected}, a large store is left to be verified in the background.
+   */
+  static KeyValueStore openStore(
+      StateDirectory directory, DeviceId owner, Runnable onReplacement, boolean isDamageSuspected) {
+    long maxVerifiedBytes = isDamageSuspected ? Long.MAX_VALUE : MAX_VERIFIED_BYTES;
     Path storePath = directory.getStorePath();
     Path salvaged = directory.getPath().resolve(SALVAGED_NAME);
     try {
       StateSync.syncRequiredFiles(directory);
       if (Files.notExists(salvaged)) {
         try {
-          return openCopies(directory, owner, onReplacement);
+          return openCopies(directory, owner, onReplacement, maxVerifiedBytes);
         } catch (HometreeException e) {
           if (e.getCode() != ErrorCode.DAMAGED_DATA) {
             throw e;
@@ -60,14 +68,15 @@ final class StoreOpener {
         salvageStore(listCopies(directory), replacement);
         directory.moveFile(replacement, SALVAGED_NAME);
       }
-      // A crash between the moves resumes here.
+      // A crash between the moves resumes here. The image would hide which chunks are lost.
+      Files.deleteIfExists(StateDirectory.getIndexManifestPath(directory.getPath()));
       String damagedName = DAMAGED_PREFIX + System.currentTimeMillis();
       for (Path copy : listCopies(directory)) {
         directory.moveFile(copy, copy.equals(storePath) ? damagedName : damagedName + "-mirror");
       }
       directory.moveFile(salvaged, String.valueOf(storePath.getFileName()));
       LOG.warn("the store was rebuilt; this device answers again once it has synced with a peer");
-      return openCopies(directory, owner, onReplacement);
+      return openCopies(directory, owner, onReplacement, Long.MAX_VALUE);
     } catch (IOException e) {
       throw StateDirectory.createFailure(directory.getPath(), e);
     }
@@ -86,7 +95,7 @@ final class StoreOpener {
   }
 
   private static KeyValueStore openCopies(
-      StateDirectory directory, DeviceId owner, Runnable onReplacement) {
+      StateDirectory directory, DeviceId owner, Runnable onReplacement, long maxVerifiedBytes) {
     byte[] ownerValue = new ByteWriter().writeDeviceId(owner).toByteArray();
     KeyValueStore store =
         RocksStoreCopy.openMirroredStore(
@@ -96,7 +105,8 @@ final class StoreOpener {
               byte[] storedOwner = mirror.get(OWNER_KEY);
               return storedOwner != null && !Arrays.equals(storedOwner, ownerValue);
             },
-            onReplacement);
+            onReplacement,
+            maxVerifiedBytes);
     try {
       if (!Arrays.equals(store.get(OWNER_KEY), ownerValue)) {
         store.write(List.of(new Mutation(OWNER_KEY, ownerValue)), false);

@@ -325,7 +325,7 @@ class RestoredAccessTest extends PairedClientFixture {
     byte[] before = Files.readAllBytes(witness);
     long startNanos = System.nanoTime();
     owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
-    if (System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(1)) {
+    if (System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(25)) {
       // The response does not wait longer for a slow disk.
       waitUntil("the witness is written", () -> !Arrays.equals(readBytes(witness), before));
     }

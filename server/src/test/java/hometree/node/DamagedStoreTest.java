@@ -14,6 +14,7 @@ import hometree.model.RecordKey;
 import hometree.store.DirectoryTrees;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.transport.TransportOptions;
 import hometree.transport.membership.Invitation;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +92,45 @@ class DamagedStoreTest {
     waitUntil("it is ready", () -> !restarted.getStatus().recovering());
 
     assertHoldsChangesAndLocalState(restarted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageToALargeStoreIsFoundAfterTheStart(boolean areBothDamaged) throws IOException {
+    Random random = new Random(1);
+    for (int index = 0; index < 20; index++) {
+      byte[] value = new byte[1 << 20];
+      random.nextBytes(value);
+      // No start reads this key space.
+      nas.getReplica().getStore().putDurably(new byte[] {'Z', (byte) index}, value);
+    }
+    nas.getReplica().getStore().reclaimSpace();
+    nas.close();
+    for (String copy : areBothDamaged ? List.of("store", "store-mirror") : List.of("store")) {
+      try (Stream<Path> files = Files.list(household.getHome("nas").resolve(copy))) {
+        Path table =
+            files.max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(table, bytes);
+      }
+    }
+
+    Node restarted = household.startReady("nas");
+    assertThat(hasChanges(restarted, CHANGE_COUNT)).isTrue();
+    if (areBothDamaged) {
+      waitUntil("it asks to be reopened", () -> restarted.getReplica().getReopenRequest().isDone());
+      restarted.close();
+      TransportOptions options = TransportOptions.parse("127.0.0.1:0", List.of(), false);
+      try (Node salvaged = Node.start(household.getHome("nas"), options, true)) {
+        assertThat(salvaged.getStatus().warnings()).anyMatch(line -> line.contains("rebuilt"));
+        assertThat(hasChanges(salvaged, CHANGE_COUNT)).isTrue();
+      }
+    } else {
+      waitUntil(
+          "the copy is replaced",
+          () -> restarted.getStatus().warnings().toString().contains("one copy"));
+    }
   }
 
   @Test

@@ -74,7 +74,7 @@ final class ServeCommand implements Callable<Integer> {
     try (ShutdownSignal shutdownSignal = new ShutdownSignal()) {
       while (!runDevice(home, options, api, shutdownSignal)) {
         LoggerFactory.getLogger(ServeCommand.class)
-            .warn("the store could not supply a new index, so the device restarts to repair it");
+            .warn("the store is damaged, so the device restarts to repair it");
         hasRestarted = true;
       }
     }
@@ -84,7 +84,7 @@ final class ServeCommand implements Callable<Integer> {
   /** Returns true after a signal, and false if the store must be opened again. */
   private boolean runDevice(
       Path home, TransportOptions options, @Nullable Address api, ShutdownSignal shutdownSignal) {
-    try (Node node = Node.start(home, options)) {
+    try (Node node = Node.start(home, options, hasRestarted)) {
       if (!hasRestarted) {
         runDespiteFullDisk("open the log files", () -> Logging.logToFiles(home));
       }

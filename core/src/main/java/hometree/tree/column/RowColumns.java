@@ -59,7 +59,7 @@ public final class RowColumns {
     return signatures;
   }
 
-  /** Returns the rows in {@code [fromRow, toRow)} that are disk entries or display names. */
+  /** Returns the rows in {@code [fromRow, toRow)} that are display names or named disk entries. */
   public int[] listNamedRows(int fromRow, int toRow) {
     IntArrayList rows = new IntArrayList(toRow - fromRow);
     for (int row = fromRow; row < toRow; row++) {
@@ -71,7 +71,9 @@ public final class RowColumns {
   }
 
   private boolean isNamed(int row, RecordType type) {
-    return type.isDiskEntry()
+    // A deleted directory is listed while it has live children.
+    return type == RecordType.DIRECTORY
+        || (type.isDiskEntry() && !table.isCompactTombstone(row))
         || (type == RecordType.PROPERTY
             && table.getField(table.getRecord(row)).equals(Fields.DISPLAY_NAME));
   }

@@ -36,6 +36,8 @@ public final class Navigator {
     for (int i = 0; i < segments.size(); i++) {
       location = findChild(location, segments.get(i));
       if (location == null) {
+        // The search may have read a damaged block.
+        state.table.getVerifier().requireIntact();
         String parent = TreePaths.ROOT + String.join("/", segments.subList(0, i));
         throw new HometreeException(
             ErrorCode.NOT_FOUND,

@@ -5,10 +5,12 @@ import hometree.harness.Counters;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Change;
+import hometree.model.DeviceId;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +20,8 @@ import java.util.Set;
 /**
  * The revisions of the entries of a volume with a marker are totally ordered: of any two that a
  * replica shows, the writer of the later one held the earlier one. A device that waits may only
- * renew a content version, and such a revision never wins against another kind.
+ * renew a content version, and such a revision never wins against another kind. A salvaged copy is
+ * no new observation: it has the author, timestamp and value of its original.
  */
 final class MarkedVolumesHaveOneWriter implements Invariant {
   /** The writer of {@code later} lacked {@code earlier}, which is harmless only if that is lost. */
@@ -29,6 +32,7 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
   private final Counters counters;
   private final Set<Id> shownChanges = new HashSet<>();
   private final Map<Id, List<Id>> revisionsByVolume = new HashMap<>();
+  private final Map<Id, DeviceId> authors = new HashMap<>();
   private final List<Fork> forks = new ArrayList<>();
 
   MarkedVolumesHaveOneWriter(World world, SimulatedDisks disks) {
@@ -45,6 +49,7 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
         Revision revision = change.revision();
         if (!shownChanges.contains(revision.id()) && snapshot.covers(revision.id())) {
           shownChanges.add(revision.id());
+          authors.put(revision.id(), snapshot.getAuthor(revision.id()));
           if (revision.body().type().isDiskEntry()) {
             addRevision(snapshot, revision);
           }
@@ -71,6 +76,8 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
     String name = BodyCodec.decodeVolume(volume.body()).name();
     if (isRenewal(revision)) {
       counters.increment("renewals by waiting devices");
+    } else if (isSalvagedCopy(snapshot, revision)) {
+      counters.increment("salvaged revisions of disk entries");
     } else if (!disks.getFileSystem(name).isReadOnly) {
       List<Id> earlierRevisions =
           revisionsByVolume.computeIfAbsent(volume.id(), _ -> new ArrayList<>());
@@ -84,6 +91,21 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
           () -> name + " has the concurrent revisions " + leaves);
       counters.increment("revisions of marked volumes");
     }
+  }
+
+  /** Returns whether {@code revision} repeats one of this device that {@code snapshot} lacks. */
+  private boolean isSalvagedCopy(ReplicaSnapshot snapshot, Revision revision) {
+    Body body = revision.body();
+    return model.getChanges().stream()
+        .map(Change::revision)
+        .anyMatch(original ->
+            original.timestamp() == revision.timestamp()
+                && !snapshot.covers(original.id())
+                && original.body().type() == body.type()
+                && original.body().deleted() == body.deleted()
+                && original.body().size() == body.size()
+                && Arrays.equals(original.body().data(), body.data())
+                && snapshot.getAuthor(revision.id()).equals(authors.get(original.id())));
   }
 
   /** Returns whether {@code revision} differs from a parent only in its content version. */

@@ -101,16 +101,22 @@ final class SimulatedImageStore implements ImageStore {
   }
 
   @Override
-  public Page readPage(long id, int byteCount) {
+  public List<Page> readPages(List<Long> ids, int byteCount, int lastPageLength) {
+    return ids.stream().map(id -> readPage(id, byteCount)).toList();
+  }
+
+  Page readPage(long id, int byteCount) {
     byte[] bytes = Arrays.copyOf(pages.getOrDefault(id, new byte[0]), byteCount);
     loadingPages.put(id, bytes);
     return new Page(id, ByteBuffer.wrap(bytes));
   }
 
   @Override
-  public void writeManifest(byte[] manifest, Set<Long> pageIds, boolean sync) {
+  public void writeManifest(List<ByteBuffer> parts, Set<Long> pageIds, boolean sync) {
     counters.increment("images written");
-    this.manifest = manifest;
+    ByteBuffer joined = ByteBuffer.allocate(parts.stream().mapToInt(ByteBuffer::remaining).sum());
+    parts.forEach(joined::put);
+    manifest = joined.array();
     imagePageIds.stream().filter(id -> !pageIds.contains(id)).forEach(pages::remove);
     imagePageIds = pageIds;
   }

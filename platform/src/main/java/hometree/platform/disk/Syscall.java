@@ -104,7 +104,7 @@ public enum Syscall {
   }
 
   public static void closeDescriptor(long descriptor) {
-    CLOSE.invokeOnce(descriptor, 0, 0, 0, 0);
+    CLOSE.invokeOnce(descriptor, 0, 0, 0, 0, 0);
   }
 
   /**
@@ -112,18 +112,24 @@ public enum Syscall {
    * sixth argument is 0.
    */
   public long invoke(long first, long second, long third, long fourth, long fifth) {
+    return invoke(first, second, third, fourth, fifth, 0);
+  }
+
+  /** As the other form, with a sixth argument. */
+  public long invoke(long first, long second, long third, long fourth, long fifth, long sixth) {
     long result;
     do {
-      result = invokeOnce(first, second, third, fourth, fifth);
+      result = invokeOnce(first, second, third, fourth, fifth, sixth);
     } while (result == -EINTR);
     return result;
   }
 
-  private long invokeOnce(long first, long second, long third, long fourth, long fifth) {
+  private long invokeOnce(
+      long first, long second, long third, long fourth, long fifth, long sixth) {
     MemorySegment state = CALL_STATE.get();
     try {
       long result =
-          (long) SYSCALL.invokeExact(state, number, first, second, third, fourth, fifth, 0L);
+          (long) SYSCALL.invokeExact(state, number, first, second, third, fourth, fifth, sixth);
       // On Linux, errno is the only member of the captured state.
       return result == -1 ? -state.get(JAVA_INT, 0) : result;
     } catch (RuntimeException | Error e) {

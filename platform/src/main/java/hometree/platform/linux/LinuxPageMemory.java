@@ -14,43 +14,74 @@ import java.nio.file.Path;
 /** Implements {@link PageMemory} with {@code mmap(2)}, whose {@code MAP_FIXED} is atomic. */
 final class LinuxPageMemory implements PageMemory {
   private static final Cleaner CLEANER = Cleaner.create();
+  private static final int PROT_NONE = 0;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_PRIVATE = 2;
   private static final int MAP_FIXED = 0x10;
   private static final int MAP_ANONYMOUS = 0x20;
   private static final int MAP_POPULATE = 0x8000;
+  private static final int MADV_RANDOM = 1;
+  private static final int MADV_WILLNEED = 3;
   private static final int MADV_DONTNEED = 4;
   private static final int AT_FDCWD = -100;
 
-  @Override
-  @SuppressWarnings("restricted") // The launcher enables native access.
-  public ByteBuffer allocateBuffer(int byteCount) {
-    long address =
-        Syscall.MMAP.invoke(
-            0, byteCount, PROT_READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1);
-    if (address < 0) {
-      throw new OutOfMemoryError("cannot map " + byteCount + " bytes: system error " + -address);
+  /** Each slice of {@code buffer} keeps it reachable. */
+  private record MappedRegion(ByteBuffer buffer, long address, boolean readsAhead)
+      implements Region {
+    @Override
+    public ByteBuffer allocateRange(int offset, int byteCount) {
+      mapAnonymous(address + offset, byteCount, PROT_READ_WRITE, MAP_FIXED | MAP_POPULATE);
+      return buffer.slice(offset, byteCount);
     }
-    ByteBuffer buffer = MemorySegment.ofAddress(address).reinterpret(byteCount).asByteBuffer();
-    CLEANER.register(buffer, () -> Syscall.MUNMAP.invoke(address, byteCount, 0, 0, 0));
-    return buffer;
+
+    @Override
+    public ByteBuffer mapPrefix(Path file, int byteCount) throws IOException {
+      remapRange(file, 0, byteCount);
+      return buffer.slice(0, byteCount);
+    }
+
+    @Override
+    public void remapRange(Path file, int offset, int byteCount) throws IOException {
+      long descriptor = openFile(file);
+      try {
+        int flags = MAP_PRIVATE | MAP_FIXED;
+        requireSuccess(
+            Syscall.MMAP.invoke(
+                address + offset, byteCount, PROT_READ_WRITE, flags, descriptor, offset));
+        if (!readsAhead) {
+          Syscall.MADVISE.invoke(address + offset, byteCount, MADV_RANDOM, 0, 0);
+        }
+      } finally {
+        Syscall.closeDescriptor(descriptor);
+        Reference.reachabilityFence(buffer);
+      }
+    }
+
+    @Override
+    public void prefetchRange(int offset, int byteCount) {
+      if (!readsAhead) {
+        Syscall.MADVISE.invoke(address + offset, byteCount, MADV_WILLNEED, 0, 0);
+      }
+    }
   }
 
   @Override
-  public void remapToFile(ByteBuffer buffer, Path file) throws IOException {
-    long descriptor = openFile(file);
-    try {
-      requireSuccess(
-          Syscall.MMAP.invoke(
-              getAddress(buffer),
-              buffer.capacity(),
-              PROT_READ_WRITE,
-              MAP_PRIVATE | MAP_FIXED,
-              descriptor));
-    } finally {
-      Syscall.closeDescriptor(descriptor);
-      Reference.reachabilityFence(buffer);
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  public Region reserveRegion(int byteCount, boolean readsAhead) {
+    long address = mapAnonymous(0, byteCount, PROT_NONE, 0);
+    ByteBuffer buffer = MemorySegment.ofAddress(address).reinterpret(byteCount).asByteBuffer();
+    CLEANER.register(buffer, () -> Syscall.MUNMAP.invoke(address, byteCount, 0, 0, 0));
+    return new MappedRegion(buffer, address, readsAhead);
+  }
+
+  private static long mapAnonymous(long address, int byteCount, int protection, int flags) {
+    long result =
+        Syscall.MMAP.invoke(
+            address, byteCount, protection, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1);
+    if (result < 0) {
+      throw new OutOfMemoryError("cannot map " + byteCount + " bytes: system error " + -result);
     }
+    return result;
   }
 
   @Override

@@ -31,6 +31,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
@@ -62,7 +64,8 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
   private final Path directory;
   private final LRUCache blockCache = new LRUCache(2 * MIB, 0);
-  private final Options options = createOptions(blockCache);
+  private final SstPartitionerFactory partitioner = new SstPartitionerFixedPrefixFactory(1);
+  private final Options options = createOptions(blockCache, partitioner);
   private final WriteOptions syncedWrite = new WriteOptions().setSync(true);
   private final WriteOptions unsyncedWrite = new WriteOptions();
 
@@ -76,6 +79,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
   private volatile @Nullable RocksDB database;
   private volatile boolean writable;
+  private volatile boolean hasUnverifiedFiles;
   private boolean closed;
 
   private RocksKeyValueStore(Path directory) {
@@ -88,13 +92,21 @@ public final class RocksKeyValueStore implements KeyValueStore {
    * is missing.
    */
   public static RocksKeyValueStore open(Path directory) {
+    return open(directory, Long.MAX_VALUE);
+  }
+
+  /**
+   * As the other form, but tables of more than {@code maxVerifiedBytes} are verified only block by
+   * block, as they are read: see {@link #hasUnverifiedFiles}.
+   */
+  public static RocksKeyValueStore open(Path directory, long maxVerifiedBytes) {
     RocksLibrary.load();
     RocksKeyValueStore store = new RocksKeyValueStore(directory);
     try {
       // A directory that has lost its CURRENT file is damaged and must not pass for a new store.
       store.options.setCreateIfMissing(!Files.exists(directory));
       Files.createDirectories(directory);
-      store.openDatabase();
+      store.openDatabase(maxVerifiedBytes);
       return store;
     } catch (IOException e) {
       store.close();
@@ -105,7 +117,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
   }
 
-  private static Options createOptions(LRUCache blockCache) {
+  private static Options createOptions(LRUCache blockCache, SstPartitionerFactory partitioner) {
     return new Options()
         .setWriteBufferSize(MEMTABLE_BYTES)
         .setMaxWriteBufferNumber(3)
@@ -113,8 +125,12 @@ public final class RocksKeyValueStore implements KeyValueStore {
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setTableFormatConfig(
             new BlockBasedTableConfig().setBlockCache(blockCache).setBlockSize(16 * KIB))
-        .setTargetFileSizeBase(16 * MIB)
-        .setMaxBytesForLevelBase(64 * MIB)
+        // Each flush spans every key space, and so rewrites the whole first level. Below that,
+        // files
+        // of one key space move without a rewrite: see journal/store-write-amplification.md.
+        .setTargetFileSizeBase(4 * MIB)
+        .setMaxBytesForLevelBase(8 * MIB)
+        .setSstPartitionerFactory(partitioner)
         .setCompactionReadaheadSize(256 * KIB)
         .setMaxFileOpeningThreads(1)
         .setAllowFAllocate(false)
@@ -247,6 +263,12 @@ public final class RocksKeyValueStore implements KeyValueStore {
       return true;
     });
     verifyTables();
+    hasUnverifiedFiles = false;
+  }
+
+  @Override
+  public boolean hasUnverifiedFiles() {
+    return hasUnverifiedFiles;
   }
 
   private void verifyTables() {
@@ -286,6 +308,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
       syncedWrite.close();
       unsyncedWrite.close();
       options.close();
+      partitioner.close();
       blockCache.close();
     } finally {
       lifecycleLock.writeLock().unlock();
@@ -343,7 +366,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     try {
       if (!closed && !writable && (database == null || hasSpaceToOpen())) {
         closeDatabase();
-        openDatabase();
+        openDatabase(Long.MAX_VALUE);
       }
     } catch (IOException e) {
       throw translateFailure(e);
@@ -352,7 +375,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
   }
 
-  private void openDatabase() throws IOException {
+  private void openDatabase(long maxVerifiedBytes) throws IOException {
     if (!options.createIfMissing()) {
       requireReadableFiles();
       truncateUnsyncedTail();
@@ -372,7 +395,11 @@ public final class RocksKeyValueStore implements KeyValueStore {
         throw translateFailure(readFailure);
       }
     }
-    verifyTables();
+    Long tableBytes = run(rocks -> rocks.getLongProperty("rocksdb.live-sst-files-size"));
+    hasUnverifiedFiles = tableBytes != null && tableBytes > maxVerifiedBytes;
+    if (!hasUnverifiedFiles) {
+      verifyTables();
+    }
   }
 
   /** RocksDB reports a damaged file without entries, such as IDENTITY or LOG, like a full disk. */

@@ -31,12 +31,15 @@ public final class RocksStoreCopy implements StoreCopy {
   private final Path otherDirectory;
   private final Predicate<KeyValueStore> isForeign;
   private final Runnable onReplacement;
+  private final long maxVerifiedBytes;
 
   private RocksStoreCopy(
       Path directory,
       Path otherDirectory,
       Predicate<KeyValueStore> isForeign,
-      Runnable onReplacement) {
+      Runnable onReplacement,
+      long maxVerifiedBytes) {
+    this.maxVerifiedBytes = maxVerifiedBytes;
     this.isForeign = isForeign;
     this.directory = directory;
     this.otherDirectory = otherDirectory;
@@ -49,12 +52,17 @@ public final class RocksStoreCopy implements StoreCopy {
    * @param isForeign whether the store in {@code mirror} is the copy of another primary; it is then
    *     renamed and never read
    * @param onReplacement runs whenever a damaged copy has become {@link #DAMAGED_COPY_NAME}
+   * @param maxVerifiedBytes that of {@link RocksKeyValueStore#open(Path, long)}
    */
   public static KeyValueStore openMirroredStore(
-      Path primary, Path mirror, Predicate<KeyValueStore> isForeign, Runnable onReplacement) {
+      Path primary,
+      Path mirror,
+      Predicate<KeyValueStore> isForeign,
+      Runnable onReplacement,
+      long maxVerifiedBytes) {
     return MirroredKeyValueStore.open(
-        new RocksStoreCopy(primary, mirror, _ -> false, onReplacement),
-        new RocksStoreCopy(mirror, primary, isForeign, onReplacement));
+        new RocksStoreCopy(primary, mirror, _ -> false, onReplacement, maxVerifiedBytes),
+        new RocksStoreCopy(mirror, primary, isForeign, onReplacement, maxVerifiedBytes));
   }
 
   @Override
@@ -71,7 +79,7 @@ public final class RocksStoreCopy implements StoreCopy {
   }
 
   private @Nullable KeyValueStore openUnlessForeign() {
-    KeyValueStore store = RocksKeyValueStore.open(directory);
+    KeyValueStore store = RocksKeyValueStore.open(directory, maxVerifiedBytes);
     try {
       if (!isForeign.test(store)) {
         return store;

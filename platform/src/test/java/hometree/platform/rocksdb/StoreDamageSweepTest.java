@@ -225,7 +225,8 @@ class StoreDamageSweepTest {
         home.resolve("store"),
         home.resolve("store-mirror"),
         _ -> false,
-        replacementCount::incrementAndGet);
+        replacementCount::incrementAndGet,
+        Long.MAX_VALUE);
   }
 
   /** Two consecutive writes span blocks of the log. */
