@@ -61,9 +61,11 @@ class TimelineBenchmark {
       nas.waitUntilScanned(Duration.ofMinutes(15));
       Phone phone = Phone.enableListener(nas, directory.resolve("phone"));
       phone.installAuthority();
-      try (ChromiumBrowser browser = phone.startBrowser()) {
+      try (Browser browser = Browser.start("chromium", directory)) {
         browser.signIn(nas);
         System.out.println("timeline, computer: " + browser.evaluateScript(SCRIPT));
+      }
+      try (ChromiumBrowser browser = phone.startBrowser()) {
         browser.setViewport(390, 800);
         phone.pairAndSync(browser);
         browser.blockUrls("*/v1/*");
