@@ -147,6 +147,49 @@ class EverydayUseIT extends WebPageFixture {
     browser.waitForExactTexts(".entry-name", "Letters", "Medical");
   }
 
+  @Test
+  void offersHiddenFilesAndEveryCopyForMissingTags() throws IOException {
+    String volume =
+        addNasVolume(
+            "lost",
+            Map.of(
+                "deed.txt",
+                "old",
+                "a/deed 2.txt",
+                "same",
+                "b/deed 2.txt",
+                "same",
+                "deed 3.txt",
+                "hidden"));
+    nas.runCommand("tag", "add", volume + "/deed.txt", "house,", "#papers").requireSuccess();
+    assertThat(nas.getClient().statPath(volume + "/deed.txt").path("tags").toString())
+        .isEqualTo("[\"house\",\"papers\"]");
+    nas.runCommand("set", volume + "/deed 3.txt", "hidden=true").requireSuccess();
+    Files.delete(getDirectory("lost").resolve("deed.txt"));
+    nas.getClient().rescanVolumes();
+    browser.waitUntil(
+        "the copies are grouped",
+        () ->
+            laptop.getClient().statPath(volume + "/a/deed 2.txt").path("copy_count").asInt() == 2);
+    household.waitUntilConverged();
+
+    browser.openPage("missing");
+    browser.clickElement("main button", "Attach to…");
+    browser.waitForText(".candidates", "a/deed 2.txt", "b/deed 2.txt", "deed 3.txt");
+  }
+
+  @Test
+  void refusesToAddAVolumeWithAMistypedExclusion() {
+    Path disk = getDirectory("mistyped/Private").getParent();
+    assertThat(
+            nas.runCommand(
+                    "volume", "add", disk.toString(), "--name", "mistyped", "--exclude", "Privat")
+                .stderr())
+        .contains("cannot exclude \"Privat\"");
+    assertThat(nas.getClient().sendGet("/v1/volumes").parseJson().findValuesAsText("name"))
+        .doesNotContain("mistyped");
+  }
+
   private void openPreview(String name, String viewerSelector) {
     selectEntry(name);
     browser.typeKeys("#entries", Keys.ENTER);

@@ -102,18 +102,35 @@ class FirstRunIT {
 
     /** The device is no child of this JVM, but its command line has this test's state directory. */
     void stopDevice() {
-      String home = commands.getHomeDirectory().toString();
-      ProcessHandle.allProcesses()
-          .filter(
-              process -> List.of(process.info().arguments().orElse(new String[0])).contains(home))
-          .forEach(process -> {
-            process.destroyForcibly();
-            Concurrency.waitUntil(
-                () -> "the exit of " + process,
-                Duration.ofMinutes(1),
-                Duration.ofMillis(25),
-                () -> process.info().arguments().isEmpty());
-          });
+      for (ProcessHandle process : ProcessHandle.allProcesses().filter(this::usesHome).toList()) {
+        process.destroyForcibly();
+        // The last thread of the process releases the lock.
+        Concurrency.waitUntil(
+            () -> "the exit of " + process,
+            Duration.ofMinutes(1),
+            Duration.ofMillis(25),
+            () ->
+                readProcessFile(process, "status")
+                    .lines()
+                    .noneMatch(line -> line.matches("Threads:\\s+([2-9]|\\d\\d+)")));
+      }
+    }
+
+    /** {@link ProcessHandle.Info} omits the arguments of a command line beyond 4,096 bytes. */
+    private boolean usesHome(ProcessHandle process) {
+      return readProcessFile(process, "cmdline")
+          .contains("\0--home\0" + commands.getHomeDirectory() + "\0");
+    }
+  }
+
+  /** Returns the empty string if {@code process} has ended. */
+  private static String readProcessFile(ProcessHandle process, String name) {
+    try {
+      return new String(
+          Files.readAllBytes(Path.of("/proc", Long.toString(process.pid()), name)),
+          StandardCharsets.UTF_8);
+    } catch (IOException _) {
+      return "";
     }
   }
 

@@ -88,7 +88,7 @@ class TimelineIT extends PairedPhoneFixture {
   }
 
   private void checkSearches() throws IOException {
-    for (String text : List.of("july 2016", "2016-07", "Photos from Jul 2016")) {
+    for (String text : List.of("july 2016", "2016-07", "7/2016", "Photos from Jul. 2016")) {
       assertResults(text, "p180.jpg", "p181.jpg", "p182.jpg", "beach.jpg");
       browser.waitForText(".month-heading", "July 2016");
     }

@@ -39,7 +39,7 @@ final class OpenPolicy {
   private static final Pattern EXECUTABLE_CONTENT =
       Pattern.compile(
           "\\A(?:#!|\\x7fELF|[\\xce\\xcf]\\xfa\\xed\\xfe|\\xca\\xfe\\xba\\xbe|MZ(?s:.{0,62})\\x00)"
-              + "|(?m:^\\[(?:KDE )?Desktop Entry\\])");
+              + "|(?m:^(?:\\xef\\xbb\\xbf)?[ \\t]*\\[(?:KDE )?Desktop Entry\\])");
 
   private OpenPolicy() {}
 

@@ -6,6 +6,7 @@ const PLAIN_WORD = /^[\p{L}\p{N}][\p{L}\p{M}\p{N}'’-]*$/u;
 const OPERATOR = /^(or|and|not)$/i;
 const YEAR = /^(19[5-9]\d|20\d\d)$/;
 const NUMERIC_DATE = /^(\d{4})-(\d\d?)(?:-(\d\d?))?$/;
+const MONTH_AND_YEAR = /^(\d\d?)\/(\d{4})$/;
 const DAY = /^(\d\d?)(?:st|nd|rd|th)?$/;
 const FILLER_WORDS = ["from", "in", "of", "on", "taken"];
 const PICTURE_KINDS = "photo,video";
@@ -38,7 +39,7 @@ export const PICTURES_RULE = `kind:${PICTURE_KINDS}`;
  */
 export function interpretSearch(text) {
   const words = text.trim().split(/,?\s+/);
-  const isPlain = words.every((word) => PLAIN_WORD.test(word) && !OPERATOR.test(word));
+  const isPlain = words.every(isPlainWord);
   const isTimeline = text.trim() === PICTURES_RULE;
   const literal = { rule: text, folderRule: text, words: isPlain ? words : [], isTimeline };
   if (!isPlain || words.length > MAX_WORD_COUNT) return literal;
@@ -54,7 +55,7 @@ export function interpretSearch(text) {
     FILLER_WORDS.includes(lowerCase[index] ?? "") ||
     (date !== null && index >= date.start && index < date.end);
   const kinds = KINDS_BY_WORD.get(lowerCase[kindIndex] ?? "") ?? PICTURE_KINDS;
-  const asText = words.filter((_, index) => isInterpreted(index)).map((word) => `"${word}"`);
+  const asText = words.filter((_, index) => isInterpreted(index)).map(quoteWord);
   const asTerms = date ? `kind:${kinds} taken:${date.text}` : `kind:${kinds}`;
   const otherTerms = words.filter((_, index) => !isInterpreted(index)).map(buildWordTerm);
   const folderRule = [...otherTerms, `(${asText.join(" ")} OR ${asTerms})`].join(" ");
@@ -67,6 +68,17 @@ export function interpretSearch(text) {
     // "taxes 2016" is as likely to mean a document.
     isTimeline: kinds !== "document" && (kindIndex >= 0 || otherTerms.length === 0),
   };
+}
+
+/**
+ * Returns whether `word` has no meaning of its own in a rule, or is a part of a date.
+ * @param {string} word
+ */
+function isPlainWord(word) {
+  if (PLAIN_WORD.test(word)) return !OPERATOR.test(word);
+  return Boolean(
+    findMonthNumber(word.toLowerCase()) ?? (MONTH_AND_YEAR.test(word) && parseDate([word])),
+  );
 }
 
 /**
@@ -89,7 +101,15 @@ export function formatPeriod(period) {
  */
 function buildWordTerm(word) {
   const other = findOtherNumber(word.toLowerCase());
-  return other ? `("${word}" OR "${other}")` : `"${word}"`;
+  return other ? `("${word}" OR "${other}")` : quoteWord(word);
+}
+
+/**
+ * An offline phone refuses a slash, so the parts of 7/2016 are searched by themselves.
+ * @param {string} word
+ */
+function quoteWord(word) {
+  return `"${word.replace("/", '" "')}"`;
 }
 
 /**
@@ -123,7 +143,7 @@ function findDate(words) {
  * @param {string[]} words
  */
 function parseDate(words) {
-  const numeric = NUMERIC_DATE.exec(words.join(" "));
+  const numeric = NUMERIC_DATE.exec(words.join(" ").replace(MONTH_AND_YEAR, "$2-$1"));
   if (numeric) return buildDate(numeric[1], numeric[2], numeric[3]);
   if (words.length === 1) return buildDate(words[0]);
   const year = words.find((word) => YEAR.test(word));
@@ -165,5 +185,5 @@ function findMonthNumber(word) {
       }
     }
   }
-  return monthNumbersByName.get(word);
+  return monthNumbersByName.get(word.replace(/\.$/, ""));
 }

@@ -52,6 +52,7 @@ class OpenPolicyTest {
   @ValueSource(
       strings = {
         "#!/bin/sh\n",
+        "\357\273\277[Desktop Entry]\n",
         "\177ELF\2",
         "MZ\220\0",
         "\317\372\355\376",

@@ -161,6 +161,8 @@ final class RandomRules {
           "2019-13",
           "2019-12-31",
           "dec",
+          "Dec.",
+          "12/2019",
           "January",
           "31st",
           "30",

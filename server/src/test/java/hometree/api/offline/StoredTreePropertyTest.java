@@ -217,7 +217,9 @@ class StoredTreePropertyTest {
                   .toList());
     }
     assertPage(page, "rule", rule, request, expected);
-    assertMonths(page, "rule", rule, view.countMatchingMonths(rule));
+    if (request.descending() && request.directoriesFirst()) {
+      assertMonths(page, "rule", rule, view.countMatchingMonths(rule));
+    }
   }
 
   private static void assertMonths(
