@@ -259,7 +259,7 @@ On `44697ba6`, about 10,000 seeds of `FILES` and 8,000 of `DISKS` from 310,000,0
 | Seed | Trace | Result |
 |---|---|---|
 | `DISKS` 310006528 | A directory was emptied, and later deleted. Its sample had a timestamp in the future, so the emptying seemed not to have happened yet, and a new directory with a copy of its file got the annotations (A3) | Fixed: the emptied sample holds the time. `DirectoryEvidenceTest.laterCopyOfAFileThatLeftADeletedDirectoryGetsNoTag` |
-| `DISKS` 310005357 | Two files were swapped and one was rewritten, unscanned, on a next host whose clock was behind. Both revisions got raised timestamps, so the old content did not count as having appeared with the save | The manual's outcome of a swap and an unscanned save: at the name. The oracle requires the match by digest, which equal clocks would probably have given. Not fixed, and without a test |
+| `DISKS` 310005357 | Two files were swapped and one was rewritten, unscanned, on a next host whose clock was behind. Both revisions got raised timestamps, so the old content did not count as having appeared with the save | Fixed: `WriteTimes` also stores the time of a save with a raised timestamp, and candidates are dated by it. `HostClockSkewTest.swappedFileThatWasRewrittenWithItsOwnContentKeepsTheTag`. Such a save had always counted as just made, so a copy of its old content got the tag an hour later (A3): `copyOfTheContentBeforeASaveAnHourAgoGetsNoTag` |
 | `FILES` 310008804, and 330002177 on a later build | A file with a scanned hard link was rotated. Before a scan, its directory was replaced by a copy, or the rotated file moved to another volume | [Defined](bug-undecidable-moves.md): a save and a copy of the link leave the same disks, so the annotations stay at the name. The oracle lacks that rule |
 | `FILES` 310009734 | A directory moved under a new name into its backup, which had shared its annotations since the owner's store was damaged | [Defined](bug-undecidable-moves.md): moving its files into a new subdirectory of the backup makes the same calls. The annotations stay on the backup. The oracle does not excuse this variant, in which the backup's file had been swapped |
 | `DISKS` 320000069 | A device with a read-only volume was restored, and took a later file at a deleted one's path for a save before it had synced | [Defined](single-writer.md#a-path-that-is-reused-after-a-lost-deletion): a snapshot's rollback leaves no trace, and the sync repairs it (`RestoredStateTest.reusedPathWithoutATraceOnTheDiskIsASaveUntilTheFirstSync`). The simulator restores only the store, so its index image was newer. A start does not take that for a rollback, because a restored state directory has the older image too |

@@ -109,6 +109,29 @@ class HostClockSkewTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/x/photo", "b/rotated");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void swappedFileThatWasRewrittenWithItsOwnContentKeepsTheTag(int skewHours) throws Exception {
+    runScript("mkdir a; echo hotel lobby > a/other");
+    addTaggedFile(skewHours);
+
+    runAndScan(
+        "cd a; cat x/photo > new; echo a saved lobby > x/new; mv new other; mv x/new x/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactlyInAnyOrder("a/other", "a/x/photo");
+  }
+
+  @Test
+  void copyOfTheContentBeforeASaveAnHourAgoGetsNoTag() throws Exception {
+    addTaggedFile(3);
+    setRecordAge(Duration.ofHours(1));
+    runAndScan("cd a; echo a saved beach > new; touch -d '1 hour ago' new; mv new x/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("echo beach > a/copy");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/x/photo");
+  }
+
   /** The raised timestamp of the deletion does not tell its time. */
   @Test
   void nextHostFollowsAFileThatWasDeletedAndWrittenAgain() throws Exception {

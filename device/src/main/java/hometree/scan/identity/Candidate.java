@@ -15,7 +15,7 @@ record Candidate(int row, Id volume, EntryHistory history, long localRecordMilli
   static Candidate readFrom(MatchContext context, int row) {
     ReplicaSnapshot snapshot = context.snapshot();
     RecordTable table = snapshot.getTable();
-    EntryHistory history = EntryHistory.readFrom(table, row);
+    EntryHistory history = context.readCorrectedHistory(row);
     return new Candidate(
         row,
         VolumeRoles.findVolume(snapshot, table.getRecord(row)),

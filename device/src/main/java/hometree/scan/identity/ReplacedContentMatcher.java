@@ -213,6 +213,7 @@ final class ReplacedContentMatcher {
     // A save before the first annotation has no recorded inode, and counts as one in place.
     Revision inode =
         EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.INODE), save, replaced);
+    long savedMillis = WriteTimes.getWriteMillis(snapshot, save);
     return new Source(
         id,
         row,
@@ -225,8 +226,8 @@ final class ReplacedContentMatcher {
         HexFormat.of().formatHex(digest.body().data()),
         true,
         earlier,
-        Math.min(save.timestamp(), context.nowMillis()),
-        save.timestamp());
+        Math.min(savedMillis, context.nowMillis()),
+        savedMillis);
   }
 
   /**

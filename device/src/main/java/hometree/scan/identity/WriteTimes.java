@@ -12,9 +12,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Records when a revision vacated a path, if its timestamp does not tell. A timestamp is raised
- * above its predecessor's, which a clock that was ahead, such as that of a drive's previous host,
- * leaves in the future.
+ * Records when a revision vacated a path or replaced the content of a file, if its timestamp does
+ * not tell. A timestamp is raised above its predecessor's, which a clock that was ahead, such as
+ * that of a drive's previous host, leaves in the future.
  */
 public final class WriteTimes {
   /**
@@ -29,7 +29,8 @@ public final class WriteTimes {
 
   /** Records the time for the revision of {@code id} that was just given {@code body}. */
   public static void recordIfRaised(Transaction transaction, Id id, Body body) {
-    if (!body.deleted() && !BackupNames.mayBeBackup(body.data())) {
+    boolean isNewContent = body.type() == RecordType.FILE && body.contentVersion().isNone();
+    if (!body.deleted() && !isNewContent && !BackupNames.mayBeBackup(body.data())) {
       return;
     }
     Revision winner =
@@ -60,6 +61,12 @@ public final class WriteTimes {
             history.revisions().stream()
                 .map(revision -> correctTimestamp(revision, times))
                 .toList());
+  }
+
+  /** Returns the stored time of {@code revision}, or else its timestamp. */
+  static long getWriteMillis(ReplicaSnapshot snapshot, Revision revision) {
+    RecordState times = snapshot.findState(new RecordKey(revision.key().subject(), FIELD));
+    return (times == null ? revision : correctTimestamp(revision, times)).timestamp();
   }
 
   private static Revision correctTimestamp(Revision revision, RecordState times) {
