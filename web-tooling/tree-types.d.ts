@@ -48,8 +48,8 @@ interface Manifest extends Inventory {
 interface DeltaHeader {
   format: number;
   vector: string;
-  frame_keys: string[];
-  removed_keys: string[];
+  /** An estimate: the device derives the parts while it sends them. */
+  expected_keys: string[];
   session_token: string;
   /** As in `POST /v1/offline/receipts`. */
   held: string[];

@@ -39,6 +39,7 @@ import hometree.api.lan.LanAccess;
 import hometree.api.lan.LanEndpoints;
 import hometree.api.offline.DeliveryEndpoints;
 import hometree.api.offline.DeltaEndpoints;
+import hometree.api.offline.PartIndexCache;
 import hometree.api.offline.ReceiptEndpoints;
 import hometree.api.offline.ServiceWorkerEndpoints;
 import hometree.http.Endpoints;
@@ -82,6 +83,7 @@ public final class ApiServer implements AutoCloseable {
   private final ChangeSignal changes = new ChangeSignal();
   private final AddressFile addressFile;
   private final LanAccess lan;
+  private final PartIndexCache partIndexes;
   private final List<Route> routes;
 
   private ApiServer(Node node, InetSocketAddress address) {
@@ -89,6 +91,7 @@ public final class ApiServer implements AutoCloseable {
     addressFile = new AddressFile(node);
     owner = new Credential(loadToken(node.getStateDirectory()), Route.Role.OWNER);
     lan = new LanAccess(node, this::startListener);
+    partIndexes = new PartIndexCache(node, lan::listGrants);
     listener = new HttpListener(address, null);
     url = "http://" + Address.of(address.getAddress(), listener.getPort());
     LoginCodes loginCodes = new LoginCodes(InstantSource.system());
@@ -126,7 +129,7 @@ public final class ApiServer implements AutoCloseable {
                 new LoginEndpoints(
                     loginCodes, owner, pageUrl, new LocalAccounts(node.getStore())::admitAccount),
                 new LanEndpoints(node.getTree(), lan, loginCodes),
-                new DeltaEndpoints(node),
+                new DeltaEndpoints(node, partIndexes),
                 new DeliveryEndpoints(node),
                 new ReceiptEndpoints(node),
                 new ServiceWorkerEndpoints(),
@@ -184,12 +187,14 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     addressFile.close();
     changes.close();
+    partIndexes.close();
     lan.close();
     listener.close();
   }
 
   private void startServing() {
     node.getReplica().addListener(_ -> changes.signalChange());
+    partIndexes.start();
     // The command line and the mount send this one: if the process is killed during a request,
     // the next program on the port can receive only a token that has expired.
     Credential processOwner = new Credential(Credential.generateSecret(), Route.Role.OWNER);

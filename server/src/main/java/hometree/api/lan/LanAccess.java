@@ -156,6 +156,14 @@ public final class LanAccess implements AutoCloseable {
     return current == null ? 0 : current.listener().getPort();
   }
 
+  /** Returns the distinct grants of this device's paired clients. */
+  public List<Grant> listGrants() {
+    return records.applyTo(settings).clients().stream()
+        .map(client -> client.credential().grant())
+        .distinct()
+        .toList();
+  }
+
   /** Stops listening. Clients stay paired. */
   synchronized void disableListener() {
     closeListener();

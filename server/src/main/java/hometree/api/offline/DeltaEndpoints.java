@@ -5,24 +5,17 @@ import hometree.http.Exchange;
 import hometree.http.Grant;
 import hometree.http.JsonObject;
 import hometree.http.Route;
-import hometree.index.ReplicaSnapshot;
 import hometree.model.VersionVector;
 import hometree.node.Node;
 import hometree.node.SessionGate;
 import hometree.store.DirectoryTrees;
-import hometree.tree.TreeReader;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpStatus;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a phone's stored tree up to date. The request says what the phone holds, so the device
@@ -33,41 +26,12 @@ public final class DeltaEndpoints implements Endpoints {
   private static final int MAX_UNAWAITED_CHANGES = 1000;
   private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(20);
 
-  /** The latest index of the clients that are limited to the same folders. */
-  private static final class IndexCache {
-    private final AtomicReference<@Nullable PartIndex> latest = new AtomicReference<>();
-
-    /**
-     * Returns an index that is at least as new as {@code required}. The requests that have waited
-     * for one derivation therefore share the next one.
-     */
-    synchronized PartIndex loadIndex(ReplicaSnapshot required, Supplier<TreeReader> openView) {
-      PartIndex index = latest.get();
-      if (index == null
-          || !index.view.getState().table.equals(required.getTable())
-          || index.view.getState().getRowCount() < required.getRowCount()
-          || !index.view.getState().snapshot.covers(required.getVector())) {
-        index = new PartIndex(openView.get().getRecordSource(), index);
-        latest.set(index);
-      }
-      return index;
-    }
-
-    /** Releases a table that the one of {@code snapshot} has replaced. Returns at once. */
-    void releaseReplacedTable(ReplicaSnapshot snapshot) {
-      latest.updateAndGet(index ->
-          index != null && index.view.getState().table.equals(snapshot.getTable()) ? index : null);
-    }
-  }
-
   private final Node node;
-  private final Map<List<String>, IndexCache> cachesByFolderIds = new ConcurrentHashMap<>();
+  private final PartIndexCache indexes;
 
-  public DeltaEndpoints(Node node) {
+  public DeltaEndpoints(Node node, PartIndexCache indexes) {
     this.node = node;
-    node.getReplica()
-        .addListener(snapshot ->
-            cachesByFolderIds.values().forEach(cache -> cache.releaseReplacedTable(snapshot)));
+    this.indexes = indexes;
     try {
       DirectoryTrees.deleteRecursively(node.getStateDirectory().getPath().resolve("phone-chunks"));
     } catch (IOException _) {
@@ -101,10 +65,8 @@ public final class DeltaEndpoints implements Endpoints {
     Grant grant = exchange.getGrant();
     // Issued before the snapshot is taken, unlike the token in the response's header.
     String sessionToken = node.getSessionGate().issueToken(exchange.findHeader(SessionGate.HEADER));
-    PartIndex index =
-        cachesByFolderIds
-            .computeIfAbsent(grant.folderIds(), _ -> new IndexCache())
-            .loadIndex(node.getReplica().getSnapshot(), () -> exchange.openTree(node.getTree()));
+    PartIndex index = indexes.loadIndex(grant);
+    index.startWorkers();
     VersionVector held = ReceiptEndpoints.findHeldChanges(index.view.getState().snapshot, body);
     DeltaWriter writer = new DeltaWriter(index, request);
     String deviceName = node.getStatus().name();

@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bytes that a phone stores, and fetches again when their digest differs. Its recent frames are
@@ -27,6 +28,11 @@ final class Part {
     digest =
         Base64.getEncoder()
             .encodeToString(Arrays.copyOf(Sha256.computeDigest(bytes), DIGEST_BYTES));
+  }
+
+  /** An equal part keeps its frames. */
+  static Part reuseOrCreate(@Nullable Part old, byte[] bytes) {
+    return old != null && Arrays.equals(old.bytes, bytes) ? old : new Part(bytes);
   }
 
   /** Returns the frame for a phone at {@code position}; a second caller waits for the first. */

@@ -1,108 +1,118 @@
 package hometree.api.offline;
 
+import hometree.api.offline.BlockDerivation.Block;
+import hometree.runtime.ResourceBudget;
 import hometree.tree.RecordSource;
-import hometree.tree.column.ParallelBlocks;
 import hometree.tree.records.RecordView;
-import java.lang.ref.SoftReference;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The digests of the parts of one client's tree in one snapshot. It is only a cache: an index is
  * derived from an earlier one in time proportional to the blocks that have changed, or else from
- * the snapshot alone, with the same result. Immutable.
+ * the snapshot alone, with the same result. Blocks are derived on demand, so that a response can
+ * start with the first. Thread-safe.
  */
 final class PartIndex {
-  private static final int BLOCKS_PER_TASK = 4;
-
-  /**
-   * @param values the result of {@link BlockEncoder}
-   * @param rows the result of {@link BlockKey#listRows}, while the heap has room
-   */
-  record Block(Part values, BlockAnnotations annotations, SoftReference<int[]> rows) {
-    int[] loadRows(BlockKey key, RecordView view) {
-      return Objects.requireNonNullElseGet(rows.get(), () -> key.listRows(view));
-    }
-  }
+  private static final int BLOCKS_PER_WORKER = 4;
 
   final RecordView view;
   final Part outline;
 
-  /** No block is empty. */
-  final SortedMap<BlockKey, Block> blocks = new TreeMap<>();
+  /** A block may turn out to be empty. */
+  final SortedMap<BlockKey, LazyBlock> blocks = new TreeMap<>();
+
+  /** The blocks that no thread has started, in the order of their keys. */
+  private final Queue<LazyBlock> pendingBlocks = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean hasWorkers = new AtomicBoolean();
 
   PartIndex(RecordSource source, @Nullable PartIndex previous) {
     view = new RecordView(source, previous == null ? null : previous.view);
     outline =
-        reusePart(previous == null ? null : previous.outline, OutlineEncoder.encodeOutline(view));
+        Part.reuseOrCreate(
+            previous == null ? null : previous.outline, OutlineEncoder.encodeOutline(view));
     RecordView.Difference difference = view.getDifference();
     if (previous == null || difference == null) {
-      updateBlocks(new RecordView.Difference(view.getVisibleRows(), new RoaringBitmap()));
+      replaceBlocks(new RecordView.Difference(view.getVisibleRows(), new RoaringBitmap()));
     } else {
       blocks.putAll(previous.blocks);
-      updateBlocks(difference);
+      blocks.values().removeIf(block -> block.isDerived() && block.loadBlock() == null);
+      replaceBlocks(difference);
+    }
+    blocks.values().stream().filter(block -> !block.isDerived()).forEach(pendingBlocks::add);
+  }
+
+  /** Derives all blocks in the background, whether or not a client waits for them. */
+  void startWorkers() {
+    if (hasWorkers.compareAndSet(false, true)) {
+      // The request's thread works too.
+      int workerCount =
+          Math.min(
+              pendingBlocks.size() / BLOCKS_PER_WORKER,
+              Math.max(1, ResourceBudget.PROCESS.getParallelism() - 1));
+      for (int worker = 0; worker < workerCount; worker++) {
+        view.getState().getColumns().getExecutor().execute(this::runWorker);
+      }
     }
   }
 
-  /** An equal part keeps its frames. */
-  private static Part reusePart(@Nullable Part old, byte[] bytes) {
-    return old != null && Arrays.equals(old.bytes, bytes) ? old : new Part(bytes);
+  /** Returns false if every block has been started. */
+  boolean deriveNextBlock() {
+    LazyBlock next = pendingBlocks.poll();
+    if (next != null) {
+      next.loadBlock();
+    }
+    return next != null;
   }
 
-  private void updateBlocks(RecordView.Difference difference) {
+  /** Returns null for an empty block. Derives later blocks while another thread has this one. */
+  @Nullable Block awaitBlock(LazyBlock block) {
+    boolean hasPendingBlocks = true;
+    while (hasPendingBlocks && !block.isDerived()) {
+      hasPendingBlocks = deriveNextBlock();
+    }
+    return block.loadBlock();
+  }
+
+  private void runWorker() {
+    try {
+      boolean hasPendingBlocks = true;
+      while (hasPendingBlocks) {
+        hasPendingBlocks = deriveNextBlock();
+      }
+    } catch (RuntimeException _) {
+      // The request that needs the block derives it again, and reports the failure.
+    }
+  }
+
+  private void replaceBlocks(RecordView.Difference difference) {
+    BlockDerivation derivation = new BlockDerivation(view, difference.annotationRows());
     Set<BlockKey> derivedKeys = BlockKey.collectKeys(view, difference.derivedRows());
+    Set<BlockKey> annotationKeys = BlockKey.collectKeys(view, difference.annotationRows());
     Set<BlockKey> keys = new TreeSet<>(derivedKeys);
-    keys.addAll(BlockKey.collectKeys(view, difference.annotationRows()));
-    List<BlockKey> orderedKeys = List.copyOf(keys);
-    @Nullable Block[] updated = new Block[orderedKeys.size()];
-    ParallelBlocks.processRange(
-        view.getState().getColumns().getExecutor(),
-        0,
-        updated.length,
-        BLOCKS_PER_TASK,
-        () -> {
-          BlockEncoder encoder = new BlockEncoder(view);
-          return (from, to) -> {
-            for (int index = from; index < to; index++) {
-              BlockKey key = orderedKeys.get(index);
-              updated[index] =
-                  updateBlock(
-                      key, derivedKeys.contains(key) ? encoder : null, difference.annotationRows());
-            }
-          };
-        });
-    for (int index = 0; index < updated.length; index++) {
-      Block block = updated[index];
-      blocks.compute(orderedKeys.get(index), (_, _) -> block);
+    keys.addAll(annotationKeys);
+    for (BlockKey key : keys) {
+      LazyBlock previous = blocks.get(key);
+      boolean hasNewValues = derivedKeys.contains(key);
+      blocks.put(
+          key,
+          new LazyBlock(
+              previous != null && hasNewValues,
+              previous != null && annotationKeys.contains(key),
+              () -> {
+                Block old = previous == null ? null : previous.loadBlock();
+                return hasNewValues
+                    ? derivation.deriveBlock(key, old)
+                    : derivation.deriveAnnotations(key, old);
+              }));
     }
-  }
-
-  /** Returns null for an empty block. {@code encoder} is null if only annotations have changed. */
-  private @Nullable Block updateBlock(
-      BlockKey key, @Nullable BlockEncoder encoder, RoaringBitmap annotationRows) {
-    Block old = blocks.get(key);
-    if (encoder == null) {
-      return old == null
-          ? null
-          : new Block(
-              old.values(),
-              old.annotations().advanceTo(view, old.loadRows(key, view), annotationRows),
-              old.rows());
-    }
-    int[] rows = key.listRows(view);
-    BlockAnnotations annotations = old == null ? BlockAnnotations.EMPTY : old.annotations();
-    return rows.length == 0
-        ? null
-        : new Block(
-            reusePart(old == null ? null : old.values(), encoder.encodeBlock(rows)),
-            annotations.advanceTo(view, rows, annotationRows),
-            new SoftReference<>(rows));
   }
 }

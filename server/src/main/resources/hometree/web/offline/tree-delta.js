@@ -86,23 +86,23 @@ class StagedDelta {
    */
   async applyResponse(body, progress) {
     let header = /** @type {DeltaHeader | null} */ (null);
-    let frameCount = 0;
+    let [frameCount, hasTrailer] = [0, false];
     try {
       for await (const reader of iterateFrames(body)) {
         const [key, digest] = [reader.readString(), reader.readString()];
-        if (!header)
-          header = this.#applyHeader(JSON.parse(decodeText(reader.bytes.subarray(reader.offset))));
+        hasTrailer = key === "trailer";
+        if (!header) header = this.#applyHeader(readJson(reader));
+        else if (hasTrailer) this.#applyTrailer(readJson(reader));
         else if (key.includes(":")) await this.#applyBlock(key, digest, reader, header);
         else this.#applyPart(key, digest, reader.readBytes());
-        Object.assign(progress, {
-          storedCount: frameCount++,
-          totalCount: header.frame_keys.length,
-        });
+        progress.storedCount = frameCount++;
+        progress.totalCount = hasTrailer
+          ? progress.storedCount
+          : Math.max(header.expected_keys.length, frameCount);
         const isDue = performance.now() - this.#lastWrite.millis > MAX_UNSTORED_MILLIS;
         if (isDue || this.#unstoredBytes > MAX_UNSTORED_BYTES) await this.#startWrite();
       }
-      if (header?.frame_keys.length !== frameCount - 1)
-        throw new Error("The device's list of files has ended early.");
+      if (!header || !hasTrailer) throw new Error("The device's list of files has ended early.");
       // An entry that has left a limited phone's folders must not stay in a segment.
       if (header.scoped) this.#discardParts((part) => part.hasRemovedRows);
     } finally {
@@ -116,12 +116,16 @@ class StagedDelta {
   #applyHeader(header) {
     if (header.format !== FORMAT)
       throw new Error("The device has another version of this page. Close it and open it again.");
-    header.removed_keys.forEach((key) => delete this.#inventory.parts[key]);
     // These reads share a transaction, and overlap with the download.
-    for (const segment of header.frame_keys.flatMap((key) => this.#baseSegments.get(key) ?? []))
+    for (const segment of header.expected_keys.flatMap((key) => this.#baseSegments.get(key) ?? []))
       this.#cache.loadValue(segment, "ids").catch(() => null); // The frame's own read reports it.
     this.#lastWrite.millis = performance.now();
     return header;
+  }
+
+  /** @param {{removed_keys: string[]}} trailer */
+  #applyTrailer(trailer) {
+    trailer.removed_keys.forEach((key) => delete this.#inventory.parts[key]);
   }
 
   /**
@@ -228,6 +232,11 @@ function selectBaseSegments({ segments = [], liveCount = 0 }) {
   );
   const limit = MIN_SEGMENT_LIMIT + ((segments[0]?.id.charCodeAt(0) ?? 0) % SEGMENT_LIMIT_SPREAD);
   return retained.length < limit ? retained : retained.slice(0, 1);
+}
+
+/** @param {ByteReader} reader */
+function readJson(reader) {
+  return JSON.parse(decodeText(reader.bytes.subarray(reader.offset)));
 }
 
 function createPartId() {

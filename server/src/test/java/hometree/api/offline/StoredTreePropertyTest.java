@@ -16,6 +16,7 @@ import hometree.tree.EntryType;
 import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.RandomTree;
+import hometree.tree.RecordSource;
 import hometree.tree.SortKey;
 import hometree.tree.TreeReader;
 import hometree.tree.name.TreePaths;
@@ -23,6 +24,7 @@ import hometree.tree.rule.Rule;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.YearMonth;
 import java.util.ArrayDeque;
@@ -90,7 +92,14 @@ class StoredTreePropertyTest {
         }
         TreeReader view;
         PartIndex index;
+        boolean isSynced;
         do {
+          if (random.nextInt(3) == 0) {
+            // The next index builds on one whose blocks nobody has derived.
+            tree.applyRandomChanges(random.nextInt(10));
+            RecordSource source = tree.openView(folderIds).getRecordSource();
+            indexesByFolderIds.compute(folderIds, (_, old) -> new PartIndex(source, old));
+          }
           tree.applyRandomChanges(random.nextInt(random.nextBoolean() ? 3 : 40));
           tree.annotateFiles(random.nextInt(4));
           tree.changeFiles(isLarge && random.nextBoolean() ? random.nextInt(1500) : 0);
@@ -98,10 +107,11 @@ class StoredTreePropertyTest {
           index = new PartIndex(view.getRecordSource(), indexesByFolderIds.get(folderIds));
           indexesByFolderIds.put(folderIds, index);
           earlierIndexes.add(index);
+          isSynced = syncPage(page, index, !folderIds.isEmpty());
           assertThat(listDigests(index))
               .as("the updated index in step %d", step)
               .isEqualTo(listDigests(new PartIndex(view.getRecordSource(), null)));
-        } while (!syncPage(page, index, !folderIds.isEmpty()));
+        } while (!isSynced);
         compareListings(page, view);
         compareSearch(page, view, pick(List.of("b", "CAFE", "img 2019", "ete", "alpha")));
         compareRules(page, view, isLarge ? 5 : 40);
@@ -138,6 +148,31 @@ class StoredTreePropertyTest {
     assertThat(lengths.get(2)).isBetween(300, lengths.getFirst() / 4);
   }
 
+  @Test
+  void responseStartsBeforeTheLastBlockIsDerived() throws IOException {
+    random.setSeed(1);
+    RandomTree tree = new RandomTree(random, 10);
+    tree.addFiles(40_000);
+    PartIndex index = new PartIndex(tree.openView(List.of()).getRecordSource(), null);
+    LazyBlock lastBlock = index.blocks.lastEntry().getValue();
+    ByteArrayOutputStream earlyBytes = new ByteArrayOutputStream();
+
+    new DeltaWriter(index, new DeltaRequest(Map.of(), Map.of()))
+        .writeDelta(
+            new OutputStream() {
+              @Override
+              public void write(int value) {
+                if (!lastBlock.isDerived()) {
+                  earlyBytes.write(value);
+                }
+              }
+            },
+            _ -> {});
+
+    assertThat(lastBlock.isDerived()).isTrue();
+    assertThat(earlyBytes.size()).isGreaterThan(50_000);
+  }
+
   private boolean syncPage(PageProcess page, PartIndex index, boolean isScoped) throws IOException {
     return page.syncTree(request -> {
       byte[] response = encodeDelta(index, request, isScoped);
@@ -162,7 +197,11 @@ class StoredTreePropertyTest {
 
   private static List<String> listDigests(PartIndex index) {
     List<String> digests = new ArrayList<>();
-    index.blocks.forEach((key, block) -> {
+    index.blocks.forEach((key, lazyBlock) -> {
+      BlockDerivation.Block block = lazyBlock.loadBlock();
+      if (block == null) {
+        return;
+      }
       digests.add(key + " values " + block.values().digest);
       block.annotations().buckets.forEach(each -> digests.add(key + " annotations " + each.digest));
     });

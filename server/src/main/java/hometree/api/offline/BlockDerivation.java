@@ -1,0 +1,61 @@
+package hometree.api.offline;
+
+import hometree.tree.records.RecordView;
+import java.lang.ref.SoftReference;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Derives the blocks of one view from their previous versions. Thread-safe. */
+final class BlockDerivation {
+  /**
+   * @param values the result of {@link BlockEncoder}
+   * @param rows the result of {@link BlockKey#listRows}, while the heap has room
+   */
+  record Block(Part values, BlockAnnotations annotations, SoftReference<int[]> rows) {
+    int[] loadRows(BlockKey key, RecordView view) {
+      return Objects.requireNonNullElseGet(rows.get(), () -> key.listRows(view));
+    }
+  }
+
+  private final RecordView view;
+  private final RoaringBitmap annotationRows;
+
+  /** An encoder caches the large groups of copies, which span many blocks. */
+  private final Queue<BlockEncoder> idleEncoders = new ConcurrentLinkedQueue<>();
+
+  /** Only the annotations of {@code annotationRows} differ from the previous view. */
+  BlockDerivation(RecordView view, RoaringBitmap annotationRows) {
+    this.view = view;
+    this.annotationRows = annotationRows;
+  }
+
+  /** Returns null for an empty block. */
+  @Nullable Block deriveBlock(BlockKey key, @Nullable Block old) {
+    int[] rows = key.listRows(view);
+    if (rows.length == 0) {
+      return null;
+    }
+    BlockEncoder encoder =
+        Objects.requireNonNullElseGet(idleEncoders.poll(), () -> new BlockEncoder(view));
+    byte[] values = encoder.encodeBlock(rows);
+    idleEncoders.add(encoder);
+    BlockAnnotations annotations = old == null ? BlockAnnotations.EMPTY : old.annotations();
+    return new Block(
+        Part.reuseOrCreate(old == null ? null : old.values(), values),
+        annotations.advanceTo(view, rows, annotationRows),
+        new SoftReference<>(rows));
+  }
+
+  /** As {@link #deriveBlock}, if only annotations have changed. */
+  @Nullable Block deriveAnnotations(BlockKey key, @Nullable Block old) {
+    return old == null
+        ? null
+        : new Block(
+            old.values(),
+            old.annotations().advanceTo(view, old.loadRows(key, view), annotationRows),
+            old.rows());
+  }
+}

@@ -1,0 +1,127 @@
+package hometree.api.offline;
+
+import hometree.http.Grant;
+import hometree.index.ReplicaSnapshot;
+import hometree.node.Node;
+import hometree.runtime.Job;
+import hometree.runtime.LoadSignal;
+import hometree.runtime.WorkClass;
+import hometree.tree.TreeReader;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the latest {@link PartIndex} for each set of folders to which clients are limited. After a
+ * start, a compaction or a backlog, it derives those of the paired clients before they ask.
+ * Thread-safe.
+ */
+public final class PartIndexCache implements AutoCloseable {
+  /** A request catches up on this many rows in a fraction of a second. */
+  private static final int MAX_UNPREPARED_ROWS = 1000;
+
+  private static final class Slot {
+    private final AtomicReference<@Nullable PartIndex> latest = new AtomicReference<>();
+
+    /** The requests that have waited for one derivation share the next one. */
+    synchronized PartIndex loadIndex(ReplicaSnapshot required, Supplier<TreeReader> openView) {
+      PartIndex index = latest.get();
+      if (index == null
+          || !index.view.getState().table.equals(required.getTable())
+          || index.view.getState().getRowCount() < required.getRowCount()
+          || !index.view.getState().snapshot.covers(required.getVector())) {
+        index = new PartIndex(openView.get().getRecordSource(), index);
+        latest.set(index);
+      }
+      return index;
+    }
+
+    /** Releases a table that the one of {@code snapshot} has replaced. Returns at once. */
+    void releaseReplacedTable(ReplicaSnapshot snapshot) {
+      latest.updateAndGet(index ->
+          index != null && index.view.getState().table.equals(snapshot.getTable()) ? index : null);
+    }
+  }
+
+  private final Node node;
+  private final Supplier<List<Grant>> listPairedGrants;
+  private final Map<List<String>, Slot> slotsByFolderIds = new ConcurrentHashMap<>();
+  private final Job preparationJob;
+  private volatile int preparedRowCount;
+
+  public PartIndexCache(Node node, Supplier<List<Grant>> listPairedGrants) {
+    this.node = node;
+    this.listPairedGrants = listPairedGrants;
+    preparationJob =
+        node.getScheduler()
+            .createSlicedJob(
+                "preparing the phones' trees", WorkClass.MAINTENANCE, this::prepareIndexes);
+  }
+
+  public void start() {
+    node.getReplica().addListener(this::observeSnapshot);
+    observeSnapshot(node.getReplica().getSnapshot());
+  }
+
+  @Override
+  public void close() {
+    preparationJob.close();
+  }
+
+  /** Returns an index that is at least as new as the replica. */
+  PartIndex loadIndex(Grant grant) {
+    return slotsByFolderIds
+        .computeIfAbsent(grant.folderIds(), _ -> new Slot())
+        .loadIndex(
+            node.getReplica().getSnapshot(),
+            () ->
+                grant.isScoped()
+                    ? node.getTree().getScopedView(grant.folderIds())
+                    : node.getTree().getView());
+  }
+
+  /** Returns the latest index without deriving one. */
+  @Nullable PartIndex findIndex(Grant grant) {
+    Slot slot = slotsByFolderIds.get(grant.folderIds());
+    return slot == null ? null : slot.latest.get();
+  }
+
+  private void observeSnapshot(ReplicaSnapshot snapshot) {
+    slotsByFolderIds.values().forEach(slot -> slot.releaseReplacedTable(snapshot));
+    if (isOutdated(preparedRowCount, snapshot)) {
+      preparationJob.signalAfter(LoadSignal.QUIET_PERIOD);
+    }
+  }
+
+  /** A compaction lowers the number of rows. */
+  private static boolean isOutdated(int rowCount, ReplicaSnapshot snapshot) {
+    return snapshot.getRowCount() < rowCount
+        || snapshot.getRowCount() - rowCount > MAX_UNPREPARED_ROWS;
+  }
+
+  private boolean prepareIndexes(BooleanSupplier isSliceOver) {
+    if (node.getScheduler().getLoad().hasBulkWork()) {
+      preparationJob.signalAfter(LoadSignal.QUIET_PERIOD);
+      return false;
+    }
+    ReplicaSnapshot snapshot = node.getReplica().getSnapshot();
+    snapshot.getTable().startEpoch();
+    for (Grant grant : listPairedGrants.get()) {
+      PartIndex index = findIndex(grant);
+      if (index == null || isOutdated(index.view.getState().getRowCount(), snapshot)) {
+        index = loadIndex(grant);
+      }
+      while (index.deriveNextBlock()) {
+        if (isSliceOver.getAsBoolean()) {
+          return true;
+        }
+      }
+    }
+    preparedRowCount = snapshot.getRowCount();
+    return false;
+  }
+}
