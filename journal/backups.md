@@ -34,8 +34,22 @@ A SHA-256 verifies only a whole file, and a holder must deliver within 1.8 s. Th
 A restore compares times with the owner's revisions, not with the time of the copy: a laptop that returns after a week made its changes earlier. An mtime is not used, because ransomware keeps it.
 The catalog records a change before its bytes arrive, so that a restore can name what it lacks.
 
+## Speed
+
+`experiments/backup-speed/compare_rsync.py --files 20000`, three runs on a virtual machine with 32 cores, on loopback, with log-normal sizes around 4 KB. Every result equalled its source.
+
+| Seconds | Backup | `rsync -a --fsync` |
+|---|---|---|
+| First | 6.9; 6.6; 10.2 | 10.2; 33.1; 27.2 |
+| A change of 1%, three times in each run | 0.42 to 0.55; 1.44 to 1.66; 0.47 to 0.50 | 0.25 to 0.26; 0.61 to 0.95; 0.27 to 0.34 |
+| Restore | 10.5; 29.0; 13.5 | |
+
+The second run waited 149 CPU-seconds for its host. The first backup wins because hundreds of files share a commit of the file system's journal. The change loses: its time includes reconnecting,
+a rescan of the source and about 0.25 s for starting `backup wait`, and each replaced file is kept as a version. It was not profiled, and nothing has been tried. A restore syncs each file on one of eight threads.
+
 ## Wrong guesses
 
 - A folder of `copies:1` looked like the natural source. Each file leaves it once it is backed up, so such a rule is refused.
 - Deleting the new files after a failed write of the catalog looked tidy. The segment can be there nevertheless, so the next attempt adopts them instead.
+- A worker was expected to notice that its drive had left. A drive can visit another host and return between two of its runs, so each revision of the volume now opens the catalog again.
 - Counting only files copied before the day's first loss would have missed an overwrite of files that were backed up on that day.

@@ -5,11 +5,14 @@ import hometree.managed.ManagedDirectory;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.replica.Futures;
 import hometree.runtime.DiskQueue;
 import hometree.runtime.Job;
 import hometree.runtime.WorkClass;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -38,6 +41,7 @@ final class BackupWorker implements AutoCloseable {
   private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
   private volatile @Nullable OpenBackup open;
   private volatile boolean isClosed;
+  private @Nullable Revision openedAttachment;
 
   BackupWorker(BackupContext context, Backup backup) {
     this.context = context;
@@ -161,12 +165,15 @@ final class BackupWorker implements AutoCloseable {
           "the backup's volume is not attached; plug in or mount its drive");
     }
     OpenBackup current = open;
-    if (current == null || current.isStale()) {
+    // A drive can visit another host and return between two runs. Each move is a new revision.
+    Revision attachment = context.replica().getSnapshot().findWinner(RecordKey.ofEntity(volume));
+    if (current == null || current.isStale() || !Objects.equals(attachment, openedAttachment)) {
       if (current != null) {
         current.close();
       }
       current = new OpenBackup(context, backup, directory, job::signal, () -> isClosed);
       open = current;
+      openedAttachment = attachment;
     }
     return current;
   }

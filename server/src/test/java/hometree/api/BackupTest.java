@@ -218,6 +218,32 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
+  void travelDriveContinuesItsBackupAtEachHost() throws IOException {
+    Path atNas = Files.createDirectory(root.resolve("at-nas"));
+    Path atLaptop = root.resolve("at-laptop");
+    nas.node().getVolumeManager().addManagedVolume(atNas, "travel", true);
+    writeFile("essay.txt", "first");
+    syncDisk();
+    sendRequest(nas, "PUT", "?to=/Devices/travel&path=" + DOCS).requireJson();
+    waitForCopies();
+    Instant firstTime = markTime();
+
+    Files.move(atNas, atLaptop);
+    laptop.node().getVolumeManager().addManagedVolume(atLaptop, "travel", true);
+    writeFile("essay.txt", "second");
+    waitForCopies();
+    Instant secondTime = markTime();
+
+    Files.move(atLaptop, atNas);
+    nas.node().getVolumeManager().rescanAll();
+    writeFile("essay.txt", "third");
+    waitForCopies();
+    assertThat(restoreFiles(nas, DOCS, firstTime)).isEqualTo(Map.of("essay.txt", "first"));
+    assertThat(restoreFiles(nas, DOCS, secondTime)).isEqualTo(Map.of("essay.txt", "second"));
+    assertThat(restoreFiles(nas, DOCS, null)).isEqualTo(Map.of("essay.txt", "third"));
+  }
+
+  @Test
   void unsuitableRequestsAreRefusedWithTheirCause() throws IOException {
     writeFile("essay.txt", "text");
     putFolder("copies:1");
