@@ -1,0 +1,245 @@
+#!/usr/bin/env python3
+"""Checks that uploads and backups survive power losses and a full disk of their host.
+
+Two camera apps upload by WebDAV, one of them through another member, and a computer uploads through the API. The
+laptop's annotated documents are backed up while they change. At the end most of them are overwritten, the laptop is
+retired, and the host loses power again. Then every acknowledged upload and every copied state must come back.
+"""
+
+import argparse
+import base64
+import contextlib
+import datetime
+import http.client
+import itertools
+import json
+import random
+import signal
+import ssl
+import time
+import urllib.parse
+from collections.abc import Iterator
+from pathlib import Path
+
+from checks import UNKNOWN_OUTCOMES, describe_request
+from core_support import fill_disk
+from history import Event, Recorder, find_faults, run_check, select_events
+from household import wait_for_convergence, wait_until
+from network_support import Device, Fixture, simulate_power_loss
+from phone_support import find_free_port
+from workload import REQUEST_TIMEOUT_S, RequestFailure, generate_content, hash_content, record_request, request_json
+
+FAULTS = ["power_loss", "full_disk", "kill_host", "freeze_host", "kill_forwarder", "kill_source"]
+FAMILY, VAULT, DOCUMENTS = "/Devices/nas/family", "/Devices/nas/vault", "/Devices/laptop/docs"
+DOCUMENT_COUNT = 200
+UPLOAD_SIZES = [0, 300, 40_000, 40_000, 300_000, 2_500_000]
+# A forwarding member cannot know whether the host has committed.
+UNKNOWN_UPLOAD_OUTCOMES = (*UNKNOWN_OUTCOMES, "owner_unreachable")
+RECOVERY_SLACK_S = 20
+
+
+def send_upload(connection: http.client.HTTPConnection, target: str, authorization: str, content: bytes) -> bytes:
+    try:
+        with contextlib.closing(connection):
+            connection.request("PUT", target, content, {"Authorization": authorization})
+            response = connection.getresponse()
+            body = response.read()
+    except (OSError, http.client.HTTPException) as error:
+        raise RequestFailure("no_response", repr(error)) from error
+    if response.status >= 300:
+        raise RequestFailure(json.loads(body)["code"], json.loads(body)["detail"])
+    return body
+
+
+def hash_files(directory: Path) -> dict[str, str]:
+    return {str(path.relative_to(directory)): hash_content(path.read_bytes())
+            for path in directory.rglob("*") if path.is_file()}
+
+
+class Scenario:
+    def __init__(self, fixture: Fixture, recorder: Recorder) -> None:
+        self.recorder, self.root, self.numbers = recorder, fixture.root, itertools.count()
+        self.file_systems = [fixture.create_file_system(name) for name in ("system", "data")]
+        self.nas = fixture.start_device("nas", home=fixture.root / "system/home")
+        self.desktop, self.laptop = (fixture.start_device(name, self.nas) for name in ("desktop", "laptop"))
+        self.lan_ports = {device: find_free_port() for device in (self.nas, self.desktop)}
+        for device, port in self.lan_ports.items():
+            device.call_api("PUT", "lan", {"listen": f"127.0.0.1:{port}"})
+        for name in "family", "vault":
+            (self.root / "data" / name).mkdir()
+            self.nas.run_cli("volume", "add", self.root / "data" / name, "--name", name, "--managed")
+        self.documents = [self.root / f"docs/{index % 7}/{index}.txt" for index in range(DOCUMENT_COUNT)]
+        self.overwrite_documents(self.documents)
+        self.laptop.add_volume(self.root / "docs")
+        for path in self.documents:
+            self.laptop.edit_entry(self.get_tree_path(path), set={"note": path.name})
+        wait_for_convergence(self.nas, self.desktop, self.laptop)
+        self.desktop.run_cli("backup", "add", DOCUMENTS, "--to", VAULT)
+        self.tokens = {device: device.call_api("POST", "lan/clients", {
+            "name": f"camera-{device.name}", "upload": f"{FAMILY}/camera-{device.name}"})["token"]
+            for device in self.lan_ports}
+        self.desktop.call_api("POST", "uploads/directories", path=f"{FAMILY}/computer")
+        wait_for_convergence(self.nas, self.desktop, self.laptop)
+        self.copied_times: list[str] = []
+
+    def get_tree_path(self, path: Path) -> str:
+        return f"{DOCUMENTS}/{path.relative_to(self.root / 'docs')}"
+
+    def overwrite_documents(self, paths: list[Path]) -> None:
+        for path in paths:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            number = next(self.numbers)
+            path.write_bytes(generate_content(str(number), 1_200_000 if number % 50 == 0 else 5000))
+
+    def start_load(self) -> None:
+        for device in self.lan_ports:
+            self.recorder.start_loop(f"camera-{device.name}",
+                                     lambda generator, device=device: self.upload_file(generator, device), 0.7)
+        self.recorder.start_loop("computer", lambda generator: self.upload_file(generator, None), 0.7)
+        self.recorder.start_loop("documents", lambda generator: self.copy_documents(generator, 5), 4)
+
+    def upload_file(self, generator: random.Random, lan_device: Device | None) -> None:
+        """A fifth of the uploads take one of five names again. WebDAV then replaces, and the API adds a suffix."""
+        client, number = f"camera-{lan_device.name}" if lan_device else "computer", next(self.numbers)
+        name = f"again{number % 5}.jpg" if generator.random() < 0.2 else f"IMG_{number}.jpg"
+        content = generate_content(str(number), generator.choice(UPLOAD_SIZES) + ("again" in name))
+        with record_request(self.recorder, "upload", client=client, path=f"{FAMILY}/{client}/{name}",
+                            digest=hash_content(content), size=len(content)) as event:
+            if lan_device:
+                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+                context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+                connection = http.client.HTTPSConnection(
+                    "127.0.0.1", self.lan_ports[lan_device], context=context, timeout=REQUEST_TIMEOUT_S)
+                password = base64.b64encode(f"user:{self.tokens[lan_device]}".encode()).decode()
+                send_upload(connection, f"/dav{event['path']}", f"Basic {password}", content)
+            else:
+                query = urllib.parse.urlencode({"directory": f"{FAMILY}/{client}", "name": name})
+                connection = http.client.HTTPConnection(
+                    urllib.parse.urlsplit(self.desktop.api["url"]).netloc, timeout=REQUEST_TIMEOUT_S)
+                body = send_upload(connection, f"/v1/uploads?{query}", f"Bearer {self.desktop.api['token']}", content)
+                event["path"] = json.loads(body)["path"]
+        if "error" not in event:
+            with contextlib.suppress(RequestFailure):
+                self.tag_file(event["path"], f"upload-{number}")
+
+    def tag_file(self, path: str, tag: str) -> None:
+        entry_id = request_json(self.desktop, "GET", "stat", path=path)["id"]
+        with record_request(self.recorder, "tag", client="desktop", path=path, tag=tag):
+            request_json(self.desktop, "POST", "edits", {"edits": [{"id": entry_id, "add_tags": [tag]}]})
+
+    def copy_documents(self, generator: random.Random, changed_count: int) -> None:
+        """Records the documents' state if `backup wait` says that all of it is copied."""
+        self.overwrite_documents(generator.sample(self.documents, changed_count))
+        with record_request(self.recorder, "copy", client="laptop") as event:
+            request_json(self.laptop, "POST", "volumes/rescan")
+            result = self.laptop.run_cli("backup", "wait", check=False)
+            if result.returncode:
+                raise RequestFailure(f"status_{result.returncode}", result.stderr)
+            event.update(time=datetime.datetime.now(datetime.UTC).isoformat(), files=hash_files(self.root / "docs"))
+            self.copied_times.append(event["time"])
+
+    def inject_fault(self, name: str, generator: random.Random) -> None:
+        device = {"kill_forwarder": self.desktop, "kill_source": self.laptop}.get(name, self.nas)
+        with self.recorder.record_event("fault", fault=name, target=device.name), contextlib.ExitStack() as undo:
+            if name == "full_disk":
+                filler = self.root / "data/filler"
+                fill_disk(filler.parent)
+                undo.callback(filler.unlink)
+                with filler.open("r+b") as file:
+                    file.truncate(filler.stat().st_size - generator.choice([0, 1_000_000]))
+            elif name == "freeze_host":
+                device.process.send_signal(signal.SIGSTOP)
+                undo.callback(device.process.send_signal, signal.SIGCONT)
+            else:
+                simulate_power_loss(self.file_systems if name == "power_loss" else [], [device])
+                undo.callback(device.start_process)
+            time.sleep(generator.uniform(5, 12) if name in ("full_disk", "freeze_host") else 1)
+
+    def record_entry(self, path: str) -> None:
+        with record_request(self.recorder, "final_entry", client="desktop", path=path) as event:
+            entry = request_json(self.desktop, "GET", "stat", path=path)
+            status, content = self.desktop.send_request("GET", "content", path=path)
+            event.update(tags=entry["tags"], note=entry["attributes"].get("note"),
+                         digest=hash_content(content) if status == 200 else content.decode())
+
+    def record_final_state(self, generator: random.Random) -> None:
+        wait_for_convergence(self.nas, self.desktop, self.laptop)
+        self.copy_documents(generator, 0)
+        self.copy_documents(generator, DOCUMENT_COUNT * 4 // 5)
+        self.laptop.kill_process()
+        self.inject_fault("power_loss", generator)
+        self.desktop.run_cli("device", "retire", "laptop")
+        wait_until(lambda: not self.nas.get_status()["scanning"])
+        wait_for_convergence(self.nas, self.desktop)
+        for directory in self.desktop.list_names(FAMILY):
+            for name in self.desktop.list_names(f"{FAMILY}/{directory}"):
+                self.record_entry(f"{FAMILY}/{directory}/{name}")
+        for path in self.documents:
+            self.record_entry(self.get_tree_path(path))
+        self.recorder.add_event("final_disk", files=hash_files(self.root / "data/family"))
+        for index, copied_time in enumerate(self.copied_times):
+            output_directory = self.root / f"restored{index}"
+            result = self.desktop.run_cli(
+                "backup", "restore", DOCUMENTS, output_directory, "--before", copied_time, check=False)
+            self.recorder.add_event("restore", time=copied_time, status=result.returncode, output=result.stderr[-300:],
+                                    files=hash_files(output_directory))
+
+
+def run_scenario(fixture: Fixture, recorder: Recorder, arguments: argparse.Namespace) -> None:
+    scenario, generator = Scenario(fixture, recorder), random.Random(arguments.seed)
+    scenario.start_load()
+    names = itertools.cycle(generator.sample(arguments.faults, len(arguments.faults)))
+    if arguments.faults:
+        recorder.start_loop("faults", lambda generator: scenario.inject_fault(next(names), generator), 10)
+    recorder.stop_load(arguments.seconds)
+    scenario.record_final_state(generator)
+
+
+def check_uploads(events: list[Event]) -> Iterator[str]:
+    """An acknowledged upload is listed, or kept as a version if a later one replaced it. Nothing else is listed."""
+    uploads = select_events(events, "upload")
+    entries = {entry["path"]: entry for entry in select_events(events, "final_entry")}
+    stored_digests = set(select_events(events, "final_disk")[0]["files"].values())
+    possible = [upload for upload in uploads if upload.get("error") in (None, *UNKNOWN_UPLOAD_OUTCOMES)]
+    for upload in select_events(uploads, "upload", error=None):
+        allowed_digests = {other["digest"] for other in possible if other["path"] == upload["path"] and (
+            other is upload or (upload["client"] != "computer" and other["start"] > upload["start"]))}
+        if entries.get(upload["path"], {}).get("digest") not in allowed_digests:
+            yield f"{describe_request(upload)}: {upload['path']} is {entries.get(upload['path'])}"
+        elif upload["digest"] not in stored_digests:
+            yield f"{describe_request(upload)}: the replaced {upload['path']} is not on the disk"
+    for path, entry in entries.items():
+        if path.startswith(FAMILY) and entry.get("digest") not in {upload["digest"] for upload in possible}:
+            yield f"{path} is listed, but partial, refused or unreadable: {entry}"
+    for tag in select_events(events, "tag", error=None):
+        if tag["tag"] not in entries.get(tag["path"], {}).get("tags", []):
+            yield f"{describe_request(tag)}: {tag['path']} has lost {tag['tag']}"
+
+
+def check_refusals(events: list[Event]) -> Iterator[str]:
+    """An upload or a backup fails only near a fault, and never with an internal error."""
+    for request in select_events(events, "upload") + select_events(events, "copy"):
+        if "error" in request and (
+                request["error"] == "internal_error" or not find_faults(events, request, RECOVERY_SLACK_S)):
+            yield describe_request(request)
+
+
+def check_backups(events: list[Event]) -> Iterator[str]:
+    """Each copied state is restored exactly, and the retired laptop's files open with their notes."""
+    copies = select_events(events, "copy")
+    for restore in select_events(events, "restore"):
+        copy = select_events(copies, "copy", time=restore["time"])[0]
+        if (differences := set(copy["files"].items()) ^ set(restore["files"].items())) or restore["status"]:
+            yield f"the restore of the {describe_request(copy)} exited with {restore['status']} and differs in " \
+                  f"{sorted(dict(differences))[:5]}: {restore['output']}"
+    if "error" in copies[-1]:
+        yield f"the last {describe_request(copies[-1])} failed"
+    entries = {entry["path"]: entry for entry in select_events(events, "final_entry")}
+    for name, digest in copies[-1].get("files", {}).items():
+        entry = entries[f"{DOCUMENTS}/{name}"]
+        if (entry.get("digest"), entry.get("note")) != (digest, Path(name).name):
+            yield f"the retired laptop's {name} is {entry}"
+
+
+if __name__ == "__main__":
+    run_check(__doc__, run_scenario, FAULTS, [check_uploads, check_refusals, check_backups])
