@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Checks the promises for four computers behind three symmetric NATs that meet only at two relays.
+"""Checks the promises for four computers behind three NATs that meet only at two relays.
 
-Each one writes, lists, and reads new versions of the others' files, while one fault at a time is injected.
+All NATs are symmetric with an odd seed. With an even one only the laptop's is, so the others can connect directly.
+Each computer writes, lists, and reads new versions of the others' files, while one fault at a time is injected.
 """
 
 import argparse
@@ -42,9 +43,12 @@ RELAY_FIREWALL = """table ip relays {
 
 class Scenario:
     def __init__(self, fixture: Fixture, recorder: Recorder) -> None:
-        self.recorder, self.internet = recorder, Internet(fixture)
+        is_symmetric = recorder.seed % 2 == 1
+        self.recorder, self.internet = recorder, Internet(fixture, is_symmetric)
         home, hotel = self.internet.home, self.internet.hotel
-        campus = Site(self.internet, "campus", "10.30.0", "203.0.113.30", is_symmetric=True)
+        hotel.is_symmetric = True
+        hotel.set_rules()
+        campus = Site(self.internet, "campus", "10.30.0", "203.0.113.30", is_symmetric)
         self.internet.namespace.set_firewall(RELAY_FIREWALL)
         self.relays = [Relay(self.internet, port) for port in (443, 444)]
         nas = home.start_device("nas")

@@ -4,7 +4,7 @@ import bisect
 import collections
 from collections.abc import Iterator
 
-from history import Event, select_events
+from history import Event, find_faults, select_events
 from workload import MAX_VERSIONS
 
 UNKNOWN_OUTCOMES = ("no_response", "unreachable", "storage_failure", "internal_error")
@@ -64,6 +64,10 @@ def check_monotonicity(events: list[Event]) -> Iterator[str]:
                 else:
                     seen_steps |= list_visible_steps(event) if "steps" in event else {(client, event["step"])}
             position = end_position
+            if client.startswith("phone") and any(
+                    fault["fault"] == "restore_unsynced_member" for fault in find_faults(events, listing, 60)):
+                # No member has the other phones' latest edits until those send them again.
+                seen_steps = {step for step in seen_steps if step[0] == client or not step[0].startswith("phone")}
             if lost_steps := seen_steps - list_visible_steps(listing):
                 yield f"{describe_request(listing)} lacks {len(lost_steps)} steps, such as {sorted(lost_steps)[:4]}"
                 seen_steps -= lost_steps

@@ -193,6 +193,7 @@ def record_convergence(recorder: Recorder, members: list[Member]) -> None:
 
     with recorder.record_event("convergence", client="computers") as event:
         event["is_converged"] = wait_until(is_stable, CONVERGENCE_TIMEOUT_S)
+        event["statuses"] = [member.device.get_status() for member in members if member.device.process.poll() is None]
     for member in members:
         recorder.add_event("process", client=member.name, exit_status=member.device.process.poll())
         member.record_final_state()
