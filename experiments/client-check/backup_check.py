@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Checks that uploads and backups survive power losses and a full disk of their host.
 
-Two camera apps upload by WebDAV, one of them through another member, and a computer uploads through the API. The
-laptop's annotated documents are backed up while they change. At the end most of them are overwritten, the laptop is
-retired, and the host loses power again. Then every acknowledged upload and every copied state must come back.
+Two camera apps upload by WebDAV, one of them through another member. A computer uploads through the API, and a phone,
+whose browser is often killed, through the page. The laptop's annotated documents are backed up while they change. At
+the end most of them are overwritten, the laptop is retired, and the host loses power again. Then every acknowledged
+upload and every copied state must come back.
 """
 
 import argparse
@@ -26,7 +27,7 @@ from core_support import fill_disk
 from history import Event, Recorder, find_faults, run_check, select_events
 from household import wait_for_convergence, wait_until
 from network_support import Device, Fixture, simulate_power_loss
-from phone_support import find_free_port
+from phone_support import ELEMENT_KEY, HOST_NAME, Phone, find_free_port, list_descendants, send_signal
 from workload import REQUEST_TIMEOUT_S, RequestFailure, generate_content, hash_content, record_request, request_json
 
 FAULTS = ["power_loss", "full_disk", "kill_host", "freeze_host", "kill_forwarder", "kill_source"]
@@ -64,7 +65,7 @@ class Scenario:
         self.desktop, self.laptop = (fixture.start_device(name, self.nas) for name in ("desktop", "laptop"))
         self.lan_ports = {device: find_free_port() for device in (self.nas, self.desktop)}
         for device, port in self.lan_ports.items():
-            device.call_api("PUT", "lan", {"listen": f"127.0.0.1:{port}"})
+            device.call_api("PUT", "lan", {"listen": f"127.0.0.1:{port}", "names": [HOST_NAME]})
         for name in "family", "vault":
             (self.root / "data" / name).mkdir()
             self.nas.run_cli("volume", "add", self.root / "data" / name, "--name", name, "--managed")
@@ -80,6 +81,10 @@ class Scenario:
             for device in self.lan_ports}
         self.desktop.call_api("POST", "uploads/directories", path=f"{FAMILY}/computer")
         wait_for_convergence(self.nas, self.desktop, self.laptop)
+        self.phone = fixture.enter_context(
+            contextlib.closing(Phone(self.root / "phone", self.desktop, self.lan_ports[self.desktop])))
+        self.phone.start_browser()
+        self.phone.pair_with_device(upload=f"{FAMILY}/phone")
         self.copied_times: list[str] = []
 
     def get_tree_path(self, path: Path) -> str:
@@ -96,6 +101,7 @@ class Scenario:
             self.recorder.start_loop(f"camera-{device.name}",
                                      lambda generator, device=device: self.upload_file(generator, device), 0.7)
         self.recorder.start_loop("computer", lambda generator: self.upload_file(generator, None), 0.7)
+        self.recorder.start_loop("phone", self.upload_from_page, 2)
         self.recorder.start_loop("documents", lambda generator: self.copy_documents(generator, 5), 4)
 
     def upload_file(self, generator: random.Random, lan_device: Device | None) -> None:
@@ -122,6 +128,40 @@ class Scenario:
             with contextlib.suppress(RequestFailure):
                 self.tag_file(event["path"], f"upload-{number}")
 
+    def pick_files(self, paths: list[Path]) -> None:
+        self.phone.load_page(f"#/files?path={FAMILY}/phone")
+        wait_until(lambda: self.phone.run_script("return document.getElementById('upload-button')?.hidden === false"))
+        self.phone.wait_for_text(".details-content:not([inert]) h2", "phone")
+        element = self.phone.run_script("return document.getElementById('upload-input')")
+        self.phone.call_session("POST", f"element/{element[ELEMENT_KEY]}/value", {"text": "\n".join(map(str, paths))})
+
+    def upload_from_page(self, generator: random.Random) -> None:
+        """Picks three photos. Half of the time, the browser is then killed and they are picked again."""
+        paths = [self.root / f"phone/IMG_{next(self.numbers)}.jpg" for _ in range(3)]
+        for path in paths:
+            path.write_bytes(generate_content(path.name, generator.choice(UPLOAD_SIZES[1:])))
+        with contextlib.ExitStack() as stack:
+            events = [stack.enter_context(self.recorder.record_event(
+                "upload", client="phone", path=f"{FAMILY}/phone/{path.name}", digest=hash_content(path.read_bytes())))
+                for path in paths]
+            self.pick_files(paths)
+            if generator.random() < 0.5:
+                time.sleep(generator.uniform(0, 0.5))
+                process_id = self.phone.browser_process_id
+                send_signal([process_id, *list_descendants(process_id)], signal.SIGKILL)
+                with contextlib.suppress(RuntimeError):
+                    self.phone.stop_browser()
+                self.phone.start_browser()
+                self.pick_files(paths)
+                time.sleep(2)
+            self.phone.wait_for_text("#uploads", "Close", 180)
+            text = self.phone.get_text("#uploads")
+            self.phone.click_element("#uploads button", "Close")
+            for path, event in zip(paths, events):
+                if path.name in text:
+                    # The other pick of the file may have succeeded.
+                    event.update(error="no_response", detail=text)
+
     def tag_file(self, path: str, tag: str) -> None:
         entry_id = request_json(self.desktop, "GET", "stat", path=path)["id"]
         with record_request(self.recorder, "tag", client="desktop", path=path, tag=tag):
@@ -135,7 +175,8 @@ class Scenario:
             result = self.laptop.run_cli("backup", "wait", check=False)
             if result.returncode:
                 raise RequestFailure(f"status_{result.returncode}", result.stderr)
-            event.update(time=datetime.datetime.now(datetime.UTC).isoformat(), files=hash_files(self.root / "docs"))
+            event.update(time=datetime.datetime.now(datetime.UTC).isoformat(), files={
+                name: digest for name, digest in hash_files(self.root / "docs").items() if name[0] != "."})
             self.copied_times.append(event["time"])
 
     def inject_fault(self, name: str, generator: random.Random) -> None:
@@ -211,6 +252,9 @@ def check_uploads(events: list[Event]) -> Iterator[str]:
     for path, entry in entries.items():
         if path.startswith(FAMILY) and entry.get("digest") not in {upload["digest"] for upload in possible}:
             yield f"{path} is listed, but partial, refused or unreadable: {entry}"
+    for path in entries.keys() - {upload["path"] for upload in uploads}:
+        if path.startswith(f"{FAMILY}/phone/"):
+            yield f"{path} is a second copy of a photo that was picked again"
     for tag in select_events(events, "tag", error=None):
         if tag["tag"] not in entries.get(tag["path"], {}).get("tags", []):
             yield f"{describe_request(tag)}: {tag['path']} has lost {tag['tag']}"
