@@ -14,7 +14,9 @@ import datetime
 import http.client
 import itertools
 import json
+import os
 import random
+import shutil
 import signal
 import ssl
 import time
@@ -33,6 +35,7 @@ from workload import REQUEST_TIMEOUT_S, RequestFailure, generate_content, hash_c
 FAULTS = ["power_loss", "full_disk", "kill_host", "freeze_host", "kill_forwarder", "kill_source"]
 FAMILY, VAULT, DOCUMENTS = "/Devices/nas/family", "/Devices/nas/vault", "/Devices/laptop/docs"
 DOCUMENT_COUNT = 200
+DRAFT_NAMES = ["a", "A", "b.txt", "B.TXT", "caf\u00e9", "cafe\u0301", "what?", "what_", "end. ", "x" * 250, "x" * 251]
 UPLOAD_SIZES = [0, 300, 40_000, 40_000, 300_000, 2_500_000]
 # A forwarding member cannot know whether the host has committed.
 UNKNOWN_UPLOAD_OUTCOMES = (*UNKNOWN_OUTCOMES, "owner_unreachable")
@@ -95,6 +98,30 @@ class Scenario:
             path.parent.mkdir(parents=True, exist_ok=True)
             number = next(self.numbers)
             path.write_bytes(generate_content(str(number), 1_200_000 if number % 50 == 0 else 5000))
+
+    def rearrange_drafts(self, generator: random.Random) -> None:
+        """Creates, overwrites, moves and deletes files and directories with few, awkward names and no annotations."""
+        root = self.root / "docs/drafts"
+        root.mkdir(exist_ok=True)
+        for _ in range(8):
+            paths = sorted(root.rglob("*"))
+            target = generator.choice([root, *filter(Path.is_dir, paths)]) / generator.choice(DRAFT_NAMES)
+            source, action = generator.choice(paths or [target]), generator.randrange(7)
+            with contextlib.suppress(OSError):
+                if action < 2:
+                    target.write_bytes(generate_content(str(next(self.numbers)), generator.choice([0, 900])))
+                elif action == 2:
+                    target.mkdir()
+                elif action == 3:
+                    status = source.stat()
+                    source.write_bytes(generate_content(str(next(self.numbers)), status.st_size))
+                    os.utime(source, ns=(status.st_atime_ns, status.st_mtime_ns))
+                elif action < 6:
+                    source.rename(target)
+                elif source.is_dir():
+                    shutil.rmtree(source)
+                else:
+                    source.unlink()
 
     def start_load(self) -> None:
         for device in self.lan_ports:
@@ -170,6 +197,7 @@ class Scenario:
     def copy_documents(self, generator: random.Random, changed_count: int) -> None:
         """Records the documents' state if `backup wait` says that all of it is copied."""
         self.overwrite_documents(generator.sample(self.documents, changed_count))
+        self.rearrange_drafts(generator)
         with record_request(self.recorder, "copy", client="laptop") as event:
             request_json(self.laptop, "POST", "volumes/rescan")
             result = self.laptop.run_cli("backup", "wait", check=False)
@@ -280,8 +308,8 @@ def check_backups(events: list[Event]) -> Iterator[str]:
         yield f"the last {describe_request(copies[-1])} failed"
     entries = {entry["path"]: entry for entry in select_events(events, "final_entry")}
     for name, digest in copies[-1].get("files", {}).items():
-        entry = entries[f"{DOCUMENTS}/{name}"]
-        if (entry.get("digest"), entry.get("note")) != (digest, Path(name).name):
+        entry = entries.get(f"{DOCUMENTS}/{name}", {})
+        if not name.startswith("drafts/") and (entry.get("digest"), entry.get("note")) != (digest, Path(name).name):
             yield f"the retired laptop's {name} is {entry}"
 
 
