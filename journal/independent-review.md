@@ -114,3 +114,54 @@ Known and left:
 - `If-Modified-Since` is ignored, because a file can be rewritten with the same mtime. The entity tag revalidates.
 - A directory that is moved out of a volume keeps its inotify watches until it is deleted or the device restarts. They count against the budget.
 - The 403 for a `PROPFIND` of infinite depth is a problem document, without the `propfind-finite-depth` element that RFC 4918 recommends.
+
+## Fourth review: phones, routes, uploads and backups
+
+By a model that wrote none of that code. It listed the promises of the manual, and wrote [`experiments/client-check`](../experiments/client-check/README.md), which records what clients get under faults.
+The machine had two to five runnable threads per core throughout, so a missed deadline needed a second look, and no timing is a benchmark.
+
+### Method
+
+Each writer adds numbered tags to one directory, so one listing shows which of everybody's writes are visible. Each version of a file has its own size and bytes, so a read is checked by itself.
+Phones are driven through the module that the page's views call, and their claims are read from the page's text.
+
+| Promise | Check |
+|---|---|
+| P1: a saved edit reaches everybody, and a refused one nobody | `check_survival`, `check_notes` |
+| P2: right bytes, no older than listed; a refusal within 3 s; a phone lists offline | `check_content`, `check_deadlines`, `check_availability` |
+| P3: a prefix of each writer's edits, also of a phone's through several members; no client goes back | `check_prefixes`, `check_monotonicity` |
+| P4: equal trees within 60 s, on a phone after a kill and without a network | `check_convergence`, `check_recoveries` |
+| "Up to date" and "Ready for your trip" are true | `check_claims` |
+| No read fails while a second relay works | `check_read_failures` |
+| An acknowledged upload survives, with its tags and replaced versions; nothing partial or double is listed | `check_uploads`, `check_refusals` |
+| Every state for which `backup wait` succeeded is restored exactly; a retired laptop's files open with their notes | `check_backups` |
+
+A stream may wait 4 s for its next bytes, because twelve reads share each uplink. A refusal has 3 s.
+
+### Faults found
+
+| Commit | Fault | Why the existing tests missed it |
+|---|---|---|
+| `44697ba6` | A member that was restored before it had synced lost a phone's edits, and that phone never synced again | The scenario `PHONES` omits restores |
+| `44697ba6` | A phone said "Up to date" while its stored tree was behind | The header described the member |
+| `44697ba6` | With full storage, listings lacked the phone's pending edits. A connection that died silently stopped the sync for over 25 s | Each needs two faults |
+| `44697ba6` | A read paused for 4.6 to 4.8 s when its relay froze or dropped its streams | |
+| `95eeca08` | With full storage, an edit bypassed the outbox and was lost with a restored member | It needs two faults |
+| `d8c7d5dc` | A live listing lacked the phone's own edit, if a stored part was damaged, or if storage was full and its member had been restored | Each needs two faults |
+
+`DamagedIndexIsRepaired` had come to excuse any exception once the index was marked as damaged. It again excuses only `damaged_data`.
+
+### Planted faults
+
+`plant_faults.py` breaks the product in eight ways, and the expected check found each. Of the older `experiments/planted-faults`, seven were run again, including two that had been retargeted, and each was caught.
+
+### Setting up without a terminal
+
+On `8440e942`, with the files of the Debian package, default options and Chromium, in one network namespace: two computers and a phone were set up in the browser. `july 2016`, `2016-07`, `photos 2016` and `holiday beach` found the right photos,
+and so did a month on the offline phone. A document opened on its computer, and as a read-only copy on the other. A program named `.pdf` was refused. `xdg-open` was a mock, and the phone's certificate was installed with `certutil`.
+`7/2016` and `Jul. 2016` found nothing.
+
+### Not covered
+
+Limited phones, revocation, upgrades, WebKit, a phone's power loss, and more than 25,000 files on a phone. Packet loss, long round trips, forwarded or mapped ports, and metered links.
+Quotas, expiry, scrubbing, backups on travel drives and a reinstalled host. Start at login, the scrubber of months and "Stop sharing".
