@@ -18,5 +18,8 @@ A program replayed the crawl's pattern on one copy: batches in three streams, ba
 
 Blob files write least, but `verifyChecksum` does not read them, and the salvage reads only tables, so damage to a batch would be found later and repaired less often.
 
+On real processes at 30 million files, the NAS wrote 33.6 GB before and 25.5 GB after, in one run each, up to some minutes after its first compaction. RocksDB's compactions are still 10.2 GB of that and its flushes 4.0 GB, so the growth is not yet linear.
+`reclaimSpace` compacts the whole store after each checkpoint; compacting only the deleted ranges was not tried.
+
 **Incremental checkpoints were not built.** A chunk codes IDs as ordinals in its manifest's table of streams and refers to hashes in earlier chunks, so reusing one changes the transfer protocol.
 It would also gain little. A checkpoint is due when a fifth of the records have changed, which touches nearly every chunk of 8,192, and those of a first crawl form a geometric series: 54, 134 and 328 MB.

@@ -47,7 +47,25 @@ Everything else is verified when it is read, and all of it in the background aft
 
 `ImageFormatTest` replaces the build's identity: it pins the checksum of an image with every extension of up to three characters. It cannot see a change that affects no such name.
 
-A profile of the start also showed the [witness](rollback-evidence.md) waiting for the scanner's baselines, the field names being hashed again, and the decoder being loaded to replay one batch after a clean stop. All three are gone.
+A profile of the start also showed the [witness](rollback-evidence.md) waiting for the scanner's baselines, and the decoder being loaded to replay one batch after a clean stop. Both are gone.
+**Wrong guess:** that the time in `Dictionary.readFrom` went to hashing the field names. Their table is now stored, and the time stayed; it is probably the linking of the first system call.
+
+## Measurements
+
+One device alone, after a clean stop, at 3.3 million files; three alternating starts at a load of 65 to 94. The newer build has other changes too, and no change was timed by itself.
+
+| Seconds | `54846531` | With this design |
+|---|---|---|
+| Laptop: listening | 3.30, 3.43, 2.86 | 2.08, 1.90, 2.14 |
+| Laptop: first page of a rule folder | 4.72, 4.79, 4.22 | 3.40, 3.20, 3.55 |
+| Heap of 256 MB: listening | 3.40, 3.99, 3.98 | 3.23, 2.91, 3.31 |
+| Heap of 256 MB: first page | 5.56, 6.65, 6.69 | 5.24, 6.16, 7.68 |
+
+At 30 million files, a heap of 256 MB listened after 2.3 s and had its first page after 9.7 s; on the laptop the rest was the classification of clutter. Its compaction took 409 s, and it then had 5,000 mappings.
+`status` still waits while a scanner loads its baselines, which took 17 s for the laptop's share of that household.
+
+[`experiments/maintenance-kills`](../experiments/maintenance-kills) killed that device once during a checkpoint and once during a compaction. After each start, about 90 random pages equalled those of a peer.
+The script then took the compaction's sorting for idleness and called `verify`, whose third index exhausted the heap. No kill hit an image.
 
 ## Deleted files
 

@@ -19,7 +19,7 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
-JOB_CLASSES = {"CheckpointWriter": "checkpoint", "IndexCompaction": "compaction", "ImageWriter": "image"}
+JOB_CLASSES = {"CheckpointWriter": "checkpoint", "prepareReplacement": "compaction", "ImageWriter": "image"}
 SESSION_HEADER = "Hometree-Session"
 SORT_KEYS = ["name", "modified", "taken", "size"]
 WALK_COUNT = 20
