@@ -46,7 +46,7 @@ class ArchitectureTest {
           List.of("scan", "mount"),
           List.of("platform", "managed"),
           List.of("content"),
-          List.of("transport", "backup"),
+          List.of("transport", "backup", "upload"),
           List.of("node"),
           List.of("http"),
           List.of("webdav"),

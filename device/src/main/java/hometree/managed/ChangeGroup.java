@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,14 +48,8 @@ final class ChangeGroup {
     void applyTo(FileChange change) throws IOException;
   }
 
-  @FunctionalInterface
-  private interface Sync {
-    void run() throws IOException;
-  }
-
   private final ManagedDirectory volume;
   private final OpenDirectories directories;
-  private final Executor syncExecutor;
   private final List<FileChange> changes;
   private final Map<FileChange, HometreeException> failures = new LinkedHashMap<>();
   private final Set<VolumePath> changedDirectories = new HashSet<>();
@@ -64,14 +57,9 @@ final class ChangeGroup {
   /** The versions of files that have not been replaced yet. */
   private final Map<FileChange, VolumePath> preparedVersions = new LinkedHashMap<>();
 
-  ChangeGroup(
-      ManagedDirectory volume,
-      OpenDirectories directories,
-      Executor syncExecutor,
-      List<FileChange> changes) {
+  ChangeGroup(ManagedDirectory volume, OpenDirectories directories, List<FileChange> changes) {
     this.volume = volume;
     this.directories = directories;
-    this.syncExecutor = syncExecutor;
     this.changes = changes;
   }
 
@@ -111,7 +99,7 @@ final class ChangeGroup {
               ErrorCode.INTERNAL_ERROR, "the staged file of " + put.path() + " is not finished");
         }
         Path file = directories.resolvePath(put.file().getPath());
-        syncs.put(change, startSync(() -> syncFile(file, put.file().getModifiedMillis())));
+        syncs.put(change, volume.startSync(() -> syncFile(file, put.file())));
       }
     });
     syncs.forEach((change, sync) -> {
@@ -122,9 +110,11 @@ final class ChangeGroup {
     });
   }
 
-  private static void syncFile(Path file, long modifiedMillis) throws IOException {
+  private static void syncFile(Path file, StagedFile staged) throws IOException {
     Files.getFileAttributeView(file, BasicFileAttributeView.class, NOFOLLOW_LINKS)
-        .setTimes(FileTime.fromMillis(modifiedMillis), null, null);
+        .setTimes(FileTime.fromMillis(staged.getModifiedMillis()), null, null);
+    staged.setCommittedAttributes(
+        Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS));
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE, NOFOLLOW_LINKS)) {
       channel.force(true);
     }
@@ -175,10 +165,9 @@ final class ChangeGroup {
     try (StagedFile copy = volume.stageFile();
         InputStream content = Files.newInputStream(current, NOFOLLOW_LINKS)) {
       copy.transferFrom(content);
-      long modifiedMillis = attributes.lastModifiedTime().toMillis();
-      copy.finish(modifiedMillis);
+      copy.finish(attributes.lastModifiedTime().toMillis());
       Path staged = directories.resolvePath(copy.getPath());
-      syncFile(staged, modifiedMillis);
+      syncFile(staged, copy);
       Files.move(staged, version, ATOMIC_MOVE);
       copy.markCommitted();
     }
@@ -245,7 +234,7 @@ final class ChangeGroup {
     for (VolumePath directory : changedDirectories) {
       try {
         Path path = directories.openDirectory(directory).getPath();
-        syncs.add(startSync(() -> DirectorySync.syncDirectory(path)));
+        syncs.add(volume.startSync(() -> DirectorySync.syncDirectory(path)));
       } catch (IOException e) {
         syncs.add(CompletableFuture.completedFuture(e));
       }
@@ -258,19 +247,5 @@ final class ChangeGroup {
             change -> failures.putIfAbsent(change, volume.describeFailure(change.path(), failure)));
       }
     }
-  }
-
-  /** Returns a future of the failure of {@code sync}, or of null. */
-  private CompletableFuture<@Nullable IOException> startSync(Sync sync) {
-    return CompletableFuture.<@Nullable IOException>supplyAsync(
-        () -> {
-          try {
-            sync.run();
-            return null;
-          } catch (IOException e) {
-            return e;
-          }
-        },
-        syncExecutor);
   }
 }

@@ -12,6 +12,7 @@ import hometree.scan.disk.VolumePath;
 import hometree.scan.status.ScanStoppedException;
 import hometree.scan.volume.ManagedFlag;
 import hometree.scan.volume.VolumeRegistrar;
+import hometree.store.DirectorySync;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -70,6 +72,11 @@ public final class ManagedDirectory {
   @FunctionalInterface
   private interface Operation<T> {
     T run(OpenDirectories directories) throws IOException;
+  }
+
+  @FunctionalInterface
+  interface Sync {
+    void run() throws IOException;
   }
 
   private final Id volume;
@@ -165,6 +172,19 @@ public final class ManagedDirectory {
     return failures;
   }
 
+  /** Makes the existing file {@code path} durable, which a killed process may have left undone. */
+  public void syncFile(VolumePath path) {
+    runOperation(
+        path,
+        directories -> {
+          DirectorySync.syncFile(directories.resolvePath(path));
+          for (VolumePath entry = path; !entry.isRoot(); entry = entry.getParent()) {
+            DirectorySync.syncDirectory(directories.openDirectory(entry.getParent()).getPath());
+          }
+          return true;
+        });
+  }
+
   /** Returns the attributes of the entry {@code path}, or null if there is none. */
   public @Nullable BasicFileAttributes readAttributes(VolumePath path) {
     return runOperation(path, directories -> Optional.ofNullable(directories.readAttributes(path)))
@@ -258,6 +278,35 @@ public final class ManagedDirectory {
     }
   }
 
+  /** Returns a future of the failure of {@code sync}, or of null. */
+  CompletableFuture<@Nullable IOException> startSync(Sync sync) {
+    return CompletableFuture.<@Nullable IOException>supplyAsync(
+        () -> {
+          try {
+            sync.run();
+            return null;
+          } catch (IOException e) {
+            return e;
+          }
+        },
+        syncExecutor);
+  }
+
+  /** Opens a staged file for appending. A drive that was unplugged may have lost its end. */
+  FileChannel reopenStagedFile(VolumePath path, long expectedSize) throws IOException {
+    FileChannel channel =
+        runOperation(
+            null,
+            directories ->
+                FileChannel.open(
+                    directories.resolvePath(path), StandardOpenOption.APPEND, NOFOLLOW_LINKS));
+    if (channel.size() != expectedSize) {
+      channel.close();
+      throw new IOException("its beginning was lost");
+    }
+    return channel;
+  }
+
   void releaseStagedFile(VolumePath path, boolean isCommitted) {
     try {
       if (!isCommitted) {
@@ -326,8 +375,7 @@ public final class ManagedDirectory {
           ? List.of()
           : runOperation(
               null,
-              directories ->
-                  new ChangeGroup(this, directories, syncExecutor, group).applyChanges(nameLock));
+              directories -> new ChangeGroup(this, directories, group).applyChanges(nameLock));
     } catch (HometreeException e) {
       return group.stream().map(change -> new FileChange.Failure(change, e)).toList();
     }

@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +19,17 @@ import org.jspecify.annotations.Nullable;
 public final class StagedFile implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** The disk writes while the network receives, so the commit's fsync finds little to do. */
+  private static final long WRITEBACK_INTERVAL_BYTES = 16 << 20;
+
   private final ManagedDirectory directory;
   private final VolumePath path;
-  private final FileChannel channel;
   private final MessageDigest digest = Sha256.createDigest();
+  private @Nullable FileChannel channel;
+  private CompletableFuture<@Nullable IOException> writeback =
+      CompletableFuture.completedFuture(null);
+  private long writebackStartSize;
+  private @Nullable BasicFileAttributes committedAttributes;
   private long size;
   private long modifiedMillis;
   private byte @Nullable [] sha256;
@@ -35,11 +45,20 @@ public final class StagedFile implements AutoCloseable {
    * Appends the remaining bytes of {@code source}. After a failure only {@link #close} is valid.
    */
   public void write(ByteBuffer source) {
-    size += source.remaining();
-    digest.update(source.duplicate());
     try {
+      if (channel == null) {
+        channel = directory.reopenStagedFile(path, size);
+      }
+      FileChannel target = channel;
+      size += source.remaining();
+      digest.update(source.duplicate());
       while (source.hasRemaining()) {
-        channel.write(source);
+        target.write(source);
+      }
+      if (size - writebackStartSize >= WRITEBACK_INTERVAL_BYTES) {
+        awaitWriteback();
+        writebackStartSize = size;
+        writeback = directory.startSync(() -> target.force(false));
       }
     } catch (IOException e) {
       close();
@@ -67,16 +86,41 @@ public final class StagedFile implements AutoCloseable {
    */
   public byte[] finish(long modifiedMillis) {
     this.modifiedMillis = modifiedMillis;
-    try {
-      channel.close();
-    } catch (IOException e) {
-      close();
-      throw directory.describeFailure(null, e);
-    }
+    releaseDescriptor();
     if (sha256 == null) {
       sha256 = digest.digest();
     }
     return sha256.clone();
+  }
+
+  private void releaseDescriptor() {
+    try {
+      closeChannel();
+    } catch (IOException e) {
+      close();
+      throw directory.describeFailure(null, e);
+    }
+  }
+
+  /**
+   * Makes the bytes durable and closes the file until the next write, so that its drive can be
+   * unplugged meanwhile.
+   */
+  public void suspend() {
+    FileChannel target = channel;
+    if (target != null && writeback.join() == null) {
+      writeback = directory.startSync(() -> target.force(false));
+    }
+    releaseDescriptor();
+  }
+
+  /** Returns the size and mtime that the disk has stored. Valid after the commit. */
+  public BasicFileAttributes getCommittedAttributes() {
+    return Objects.requireNonNull(committedAttributes);
+  }
+
+  void setCommittedAttributes(BasicFileAttributes attributes) {
+    committedAttributes = attributes;
   }
 
   public long getSize() {
@@ -105,11 +149,26 @@ public final class StagedFile implements AutoCloseable {
     if (!isReleased) {
       isReleased = true;
       try {
-        channel.close();
+        closeChannel();
       } catch (IOException discarded) {
         // The content is deleted next.
       }
       directory.releaseStagedFile(path, /* isCommitted= */ false);
+    }
+  }
+
+  private void closeChannel() throws IOException {
+    try (FileChannel _ = channel) {
+      channel = null;
+      awaitWriteback();
+    }
+  }
+
+  /** The system reports a failed writeback only once, so the commit's fsync would not. */
+  private void awaitWriteback() throws IOException {
+    IOException failure = writeback.join();
+    if (failure != null) {
+      throw failure;
     }
   }
 }

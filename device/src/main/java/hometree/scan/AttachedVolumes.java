@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 
 import hometree.index.Household;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Volume;
@@ -129,6 +130,32 @@ final class AttachedVolumes implements VolumeManager {
     return scanner != null && !isRecovering.getAsBoolean() && scanner.isWritable()
         ? scanner.getAttachment().root()
         : null;
+  }
+
+  @Override
+  public void checkDisk(Id volume) {
+    VolumeScanner scanner = scanners.get(volume);
+    if (scanner != null) {
+      var _ = awaitCommand(scanner, scanner.recordPaths(List.of()));
+    }
+  }
+
+  @Override
+  public void recordPaths(Id volume, List<VolumePath> paths) {
+    VolumeScanner scanner = getScanner(volume.toString());
+    if (!awaitCommand(scanner, scanner.recordPaths(paths))) {
+      throw new HometreeException(
+          scanner.getState() == State.FAILED ? STORAGE_FAILURE : ErrorCode.OWNER_UNREACHABLE,
+          "the host cannot record the change: "
+              + Objects.requireNonNullElse(
+                  scanner.getMessage(), "its scan was interrupted; try again"));
+    }
+  }
+
+  @Override
+  public boolean isIgnored(Id volume, VolumePath path) {
+    VolumeScanner scanner = scanners.get(volume);
+    return scanner != null && scanner.isIgnored(path);
   }
 
   private VolumeStatus attachVolume(

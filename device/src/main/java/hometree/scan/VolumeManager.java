@@ -85,6 +85,15 @@ public interface VolumeManager extends AutoCloseable {
    */
   @Nullable Path findManagedRoot(Id volume);
 
+  /** Has the scanner of {@code volume}, if there is one, check its disk now and resume. */
+  void checkDisk(Id volume);
+
+  /** Examines {@code paths} of {@code volume} now, and returns once the result is visible. */
+  void recordPaths(Id volume, List<VolumePath> paths);
+
+  /** Returns whether {@code volume} would leave out a file at {@code path}. */
+  boolean isIgnored(Id volume, VolumePath path);
+
   /** During a recovery, imports the bundles at {@code path}, which need not be attached. */
   void recoverFromDrive(Path path);
 

@@ -360,6 +360,24 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
         .thenCompose(finished -> finished ? renewVersions(List.of(file)) : renewWhileWaiting(file));
   }
 
+  /** Returns whether a pass over {@code paths} finishes. */
+  CompletableFuture<Boolean> recordPaths(List<VolumePath> paths) {
+    return loop.submit(() -> {
+      context.guard().checkVolume();
+      resume();
+      return paths.isEmpty() ? completedFuture(true) : scheduler.checkPaths(paths);
+    });
+  }
+
+  /** Rules that cannot be read, as below a file, count as not ignoring {@code path}. */
+  boolean isIgnored(VolumePath path) {
+    try {
+      return scheduler.getRules().isFileExcluded(path);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private CompletableFuture<Boolean> renewWhileWaiting(Id file) {
     return loop.submit(() ->
         completedFuture(

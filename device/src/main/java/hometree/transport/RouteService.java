@@ -130,13 +130,14 @@ final class RouteService implements RelayPool.Listener {
     return isReachable(device) ? router.rankRoutes(device) : List.of();
   }
 
-  ContentStream openContentStream(DeviceId device, Duration timeout) throws IOException {
+  ContentStream openContentStream(DeviceId device, StreamRequest request, Duration timeout)
+      throws IOException {
     Peer peer = peers.getPeer(device);
     List<Route> routes = rankRoutes(device);
     boolean racesAllRoutes = routes.isEmpty() || !peer.isRouteProven(routes.getFirst());
     long startNanos = System.nanoTime();
     try {
-      Connection connection = dialer.openStream(device, routes, StreamRequest.CONTENT, timeout);
+      Connection connection = dialer.openStream(device, routes, request, timeout);
       return new RoutedStream(
           connection,
           peer,

@@ -21,10 +21,13 @@ record StreamRequest(Service service, List<DeviceId> path) {
     /** The stream carries another TLS connection. */
     TUNNEL,
     /** The receiver sends padding, from which the sender learns the rate of this address. */
-    PADDING
+    PADDING,
+    /** The stream carries operations on the receiver's managed volumes. */
+    UPLOAD
   }
 
   static final StreamRequest CONTENT = new StreamRequest(Service.CONTENT, List.of());
+  static final StreamRequest UPLOAD = new StreamRequest(Service.UPLOAD, List.of());
   static final StreamRequest PADDING = new StreamRequest(Service.PADDING, List.of());
 
   byte[] encode() {

@@ -59,6 +59,7 @@ final class StreamServer {
     connection.setReadTimeout(Duration.ZERO);
     switch (request.service()) {
       case CONTENT -> handlerSupplier.get().serveContent(connection.getDevice(), connection);
+      case UPLOAD -> handlerSupplier.get().serveUploads(connection.getDevice(), connection);
       case PADDING -> InterfaceSelector.sendPadding(connection);
       case TUNNEL -> {
         if (connection.getRoute() instanceof Route.Chain) {

@@ -290,7 +290,12 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   @Override
   public ContentStream openStream(DeviceId device, Duration timeout) throws IOException {
-    return links.getRoutes().openContentStream(device, timeout);
+    return links.getRoutes().openContentStream(device, StreamRequest.CONTENT, timeout);
+  }
+
+  /** As {@link #openStream}, for {@link TransportHandler#serveUploads}. */
+  public ContentStream openUploadStream(DeviceId device, Duration timeout) throws IOException {
+    return links.getRoutes().openContentStream(device, StreamRequest.UPLOAD, timeout);
   }
 
   @Override

@@ -26,6 +26,11 @@ public interface TransportHandler {
   /** Serves a member's content requests until {@code stream} ends. */
   void serveContent(DeviceId device, ContentStream stream);
 
+  /** Serves a member's operations on managed volumes until {@code stream} ends. */
+  default void serveUploads(DeviceId device, ContentStream stream) {
+    stream.close();
+  }
+
   /**
    * Answers a non-member that holds the private key of {@code publicKey}.
    *

@@ -34,6 +34,8 @@ import hometree.api.endpoint.RestoreEndpoints;
 import hometree.api.endpoint.RouteEndpoints;
 import hometree.api.endpoint.StatusEndpoints;
 import hometree.api.endpoint.TreeEndpoints;
+import hometree.api.endpoint.UploadEndpoints;
+import hometree.api.endpoint.VersionEndpoints;
 import hometree.api.endpoint.VolumeEndpoints;
 import hometree.api.lan.LanAccess;
 import hometree.api.lan.LanEndpoints;
@@ -55,6 +57,7 @@ import hometree.platform.Platform;
 import hometree.runtime.SystemTaskRunner;
 import hometree.transport.address.Address;
 import hometree.webdav.WebDavEndpoints;
+import hometree.webdav.WebDavWriteEndpoints;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.time.InstantSource;
@@ -128,12 +131,15 @@ public final class ApiServer implements AutoCloseable {
                 new MetricsEndpoints(node, metrics),
                 new LoginEndpoints(
                     loginCodes, owner, pageUrl, new LocalAccounts(node.getStore())::admitAccount),
-                new LanEndpoints(node.getTree(), lan, loginCodes),
+                new LanEndpoints(node, lan, loginCodes),
                 new DeltaEndpoints(node, partIndexes),
                 new DeliveryEndpoints(node),
                 new ReceiptEndpoints(node),
                 new ServiceWorkerEndpoints(),
+                new UploadEndpoints(node),
+                new VersionEndpoints(node),
                 new WebDavEndpoints(node),
+                new WebDavWriteEndpoints(node),
                 new ResourceEndpoints("index.html"))
             .flatMap(endpoints -> endpoints.getRoutes().stream())
             .toList();

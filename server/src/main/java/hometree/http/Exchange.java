@@ -85,6 +85,11 @@ public final class Exchange implements AutoCloseable {
     return path;
   }
 
+  /** Returns whether the target had a "#", which is not part of {@link #getPath}. */
+  public boolean hasFragment() {
+    return request.getHttpURI().getFragment() != null;
+  }
+
   public Query getQuery() {
     return query;
   }
@@ -161,6 +166,16 @@ public final class Exchange implements AutoCloseable {
     spool = new BodySpool(spoolDirectory);
     spool.receiveBody(Request.asInputStream(request), maxBytes);
     return spool.openBody();
+  }
+
+  /** Returns the request body as it arrives. It fails if the client sends less than it stated. */
+  public InputStream openRequestBody() {
+    return Request.asInputStream(request);
+  }
+
+  /** Returns the request's Content-Length, or -1. */
+  public long getRequestLength() {
+    return request.getLength();
   }
 
   /** Reserves the heap for a page of {@code entryCount} entries until the response ends. */

@@ -3,15 +3,21 @@ package hometree.http;
 import hometree.model.HometreeException;
 import hometree.tree.Entry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The limits of one client, in addition to those of its {@link Route.Role}.
  *
  * @param folderIds the encoded {@link hometree.tree.GrantedFolder}s that it is limited to; empty
  *     for the whole tree
+ * @param isReadOnly whether it may not edit annotations and folders
+ * @param upload where it may write files, or null if nowhere
  */
-public record Grant(List<String> folderIds, boolean isReadOnly) {
-  public static final Grant UNLIMITED = new Grant(List.of(), false);
+public record Grant(List<String> folderIds, boolean isReadOnly, @Nullable UploadGrant upload) {
+  /** Reads and edits the whole tree, and uploads nothing. */
+  public static final Grant UNLIMITED = new Grant(List.of(), false, null);
+
+  public static final Grant OWNER = new Grant(List.of(), false, UploadGrant.EVERYWHERE);
 
   public boolean isScoped() {
     return !folderIds.isEmpty();

@@ -61,6 +61,16 @@ public final class JsonObject {
     return value == null ? defaultValue : value;
   }
 
+  public long requireLong(String name, long minimum, long maximum) {
+    Object value = members.get(name);
+    if ((value instanceof Integer || value instanceof Long)
+        && ((Number) value).longValue() >= minimum
+        && ((Number) value).longValue() <= maximum) {
+      return ((Number) value).longValue();
+    }
+    throw createTypeError(name, "an integer from " + minimum + " to " + maximum);
+  }
+
   /** Returns an array of strings; empty if the member is absent. */
   public List<String> getStrings(String name, int maxCount) {
     List<String> strings = new ArrayList<>();

@@ -56,20 +56,24 @@ public final class Query {
   }
 
   public int getInt(String name, int minimum, int maximum, int defaultValue) {
+    return (int) getLong(name, minimum, maximum, defaultValue);
+  }
+
+  public long getLong(String name, long minimum, long maximum, long defaultValue) {
     String text = findString(name);
     if (text == null) {
       return defaultValue;
     }
     long value;
     try {
-      value = Integer.parseInt(text);
+      value = Long.parseLong(text);
     } catch (NumberFormatException e) {
       value = Long.MIN_VALUE;
     }
     if (value < minimum || value > maximum) {
       throw createValueError(name, "an integer from " + minimum + " to " + maximum);
     }
-    return (int) value;
+    return value;
   }
 
   /** Returns one of {@code choices}, given in any letter case; the first is the default. */

@@ -36,6 +36,7 @@ import hometree.transport.TransportOptions;
 import hometree.transport.tls.DeviceKey;
 import hometree.transport.tls.Tls;
 import hometree.tree.service.Tree;
+import hometree.upload.UploadService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +84,7 @@ public final class Node implements AutoCloseable {
   private final PortableDrives drives;
   private final VolumeManager volumes;
   private final ManagedVolumes managedVolumes;
+  private final UploadService uploads;
   private final ComparerJob comparer;
   private final ContentService content;
   private final ExcludedContentEvictor evictor;
@@ -190,6 +192,16 @@ public final class Node implements AutoCloseable {
     managedVolumes =
         registerForClose(
             new ManagedVolumes(volumes, Platform.detectPlatform()::openDirectory, scheduler));
+    uploads =
+        registerForClose(
+            new UploadService(
+                replica,
+                tree,
+                volumes,
+                managedVolumes,
+                transport,
+                transport::openUploadStream,
+                scheduler));
     RollbackWitness witness =
         registerForClose(new RollbackWitness(replica, gate, volumes::listActivities));
     gate.setWitness(witness);
@@ -315,6 +327,10 @@ public final class Node implements AutoCloseable {
 
   public VolumeManager getVolumeManager() {
     return volumes;
+  }
+
+  public UploadService getUploadService() {
+    return uploads;
   }
 
   public ManagedVolumes getManagedVolumes() {
@@ -493,7 +509,7 @@ public final class Node implements AutoCloseable {
     registerForClose(transport);
     var _ =
         transport
-            .start(new PeerHandler(replica, engine, content, invitations, devices))
+            .start(new PeerHandler(replica, engine, content, uploads, invitations, devices))
             .orTimeout(STARTUP_GRACE.toMillis(), TimeUnit.MILLISECONDS)
             .whenComplete((_, _) -> engine.endStartupGrace());
     registerForClose(engine.startTimer());

@@ -9,6 +9,7 @@ import hometree.sync.SyncEngine;
 import hometree.transport.TransportHandler;
 import hometree.transport.channel.Link;
 import hometree.transport.membership.RetirementNotice;
+import hometree.upload.UploadService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,7 @@ record PeerHandler(
     Replica replica,
     SyncEngine engine,
     ContentService content,
+    UploadService uploads,
     InvitationService invitations,
     DeviceRegistry devices)
     implements TransportHandler {
@@ -53,6 +55,11 @@ record PeerHandler(
   @Override
   public void serveContent(DeviceId device, ContentStream stream) {
     content.serveStream(device, stream);
+  }
+
+  @Override
+  public void serveUploads(DeviceId device, ContentStream stream) {
+    uploads.serveStream(device, stream);
   }
 
   @Override

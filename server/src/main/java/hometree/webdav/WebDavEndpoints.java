@@ -29,8 +29,9 @@ import org.eclipse.jetty.http.HttpStatus;
  * a client that copies a directory would fail on each.
  */
 public final class WebDavEndpoints implements Endpoints {
-  private static final String PREFIX = "/dav";
-  private static final String ROUTE_PATH = PREFIX + "/*";
+  static final String PREFIX = "/dav";
+  static final String READ_METHODS = "GET, HEAD, OPTIONS, PROPFIND";
+  static final String ROUTE_PATH = PREFIX + "/*";
   private static final String XML_TYPE = "application/xml; charset=utf-8";
   private static final String FINITE_DEPTH_ERROR =
       "<?xml version=\"1.0\" encoding=\"utf-8\"?><error xmlns=\"DAV:\"><propfind-finite-depth/></error>";
@@ -80,12 +81,20 @@ public final class WebDavEndpoints implements Endpoints {
 
   private static void sendOptions(Exchange exchange) {
     // Class 1 has no locks, which makes Finder mount the tree read-only.
-    exchange.getResponseHeaders().put("DAV", "1").put("Allow", "GET, HEAD, OPTIONS, PROPFIND");
+    exchange
+        .getResponseHeaders()
+        .put("DAV", "1")
+        .put(
+            "Allow",
+            READ_METHODS
+                + (exchange.getGrant().upload() == null
+                    ? ""
+                    : ", " + WebDavWriteEndpoints.WRITE_METHODS));
     exchange.setStatus(HttpStatus.OK_200);
   }
 
   private void sendContent(Exchange exchange) throws IOException {
-    String path = formatTreePath(decodeSegments(exchange));
+    String path = formatTreePath(decodeSegments(exchange.getPath()));
     Entry entry = resolveResource(exchange.openTree(node.getTree()), path);
     if (entry.isDirectory()) {
       exchange.sendBytes(
@@ -99,7 +108,7 @@ public final class WebDavEndpoints implements Endpoints {
 
   private void sendProperties(Exchange exchange) throws IOException {
     PropertyRequest request = readRequest(exchange);
-    List<String> segments = decodeSegments(exchange);
+    List<String> segments = decodeSegments(exchange.getPath());
     String path = formatTreePath(segments);
     TreeReader view = exchange.openTree(node.getTree());
     String href =
@@ -160,14 +169,14 @@ public final class WebDavEndpoints implements Endpoints {
     return entry;
   }
 
-  private static List<String> decodeSegments(Exchange exchange) {
-    return Arrays.stream(exchange.getPath().substring(PREFIX.length()).split("/", -1))
+  static List<String> decodeSegments(String encodedPath) {
+    return Arrays.stream(encodedPath.substring(PREFIX.length()).split("/", -1))
         .filter(segment -> !segment.isEmpty())
         .map(PercentEncoding::decodeSegment)
         .toList();
   }
 
-  private static String formatTreePath(List<String> segments) {
+  static String formatTreePath(List<String> segments) {
     return "/" + String.join("/", segments);
   }
 }

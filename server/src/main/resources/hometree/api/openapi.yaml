@@ -769,6 +769,114 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Empty" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/uploads:
+    put:
+      summary: Add a file to a managed volume. 200 with a path means that the file and its record are durable on the host. Different content under a taken name gets a suffix
+      parameters:
+        - { name: directory, in: query, required: true, description: "At or below one of `GET /v1/uploads/directories`. Missing directories are created", schema: { type: string } }
+        - { name: name, in: query, required: true, description: "Relative to `directory`; it may contain `/`", schema: { type: string } }
+        - { name: size, in: query, description: "Of the whole file. The default is Content-Length; required with `offset`", schema: { type: integer, minimum: 0 } }
+        - { name: modified, in: query, description: The default is now, schema: { type: string, format: date-time } }
+        - { name: sha256, in: query, description: "Of the whole file; other bytes get 400 `digest_mismatch`. Required with the last of several parts", schema: { type: string } }
+        - { name: offset, in: query, description: "Makes the upload resumable: the body is the part at this position, and what arrives is kept for a day. 409 if the host has fewer bytes", schema: { type: integer, minimum: 0 } }
+      requestBody: { content: { application/octet-stream: {} } }
+      responses:
+        "200": { description: The outcome, content: { application/json: { schema: { $ref: "#/components/schemas/Upload" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/uploads/offers:
+    post:
+      summary: Store the files whose content the host already has in the client's upload directory, and learn where the others resume
+      parameters: [{ name: directory, in: query, required: true, schema: { type: string } }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [files]
+              properties:
+                skip_known_media: { type: boolean, default: false, description: "A known photo or video is `unchanged` wherever it is, instead of being copied to its name" }
+                files:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [name, size]
+                    properties:
+                      name: { type: string }
+                      size: { type: integer, minimum: 0 }
+                      modified: { type: string, format: date-time }
+                      sha256: { type: string }
+      responses:
+        "200":
+          description: The outcome of each file, in order
+          content: { application/json: { schema: { type: object, properties: { files: { type: array, items: { $ref: "#/components/schemas/Upload" } } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/uploads/directories:
+    get:
+      summary: The directories below which this client may write
+      responses:
+        "200":
+          description: The managed volumes, or a paired client's upload directory
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  directories: { type: array, items: { type: object, properties: { path: { type: string }, quota_bytes: { type: integer } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      summary: Create a directory of a managed volume, and its parents, unless it exists
+      parameters: [{ name: path, in: query, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: Its path, content: { application/json: { schema: { type: object, properties: { path: { type: string } } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/versions:
+    get:
+      summary: The replaced and deleted uploads at or below a path, newest first, 1,000 at a time
+      x-owner-only: true
+      parameters:
+        - { name: path, in: query, required: true, schema: { type: string } }
+        - { name: cursor, in: query, schema: { type: string } }
+      responses:
+        "200":
+          description: A page
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next_cursor: { type: [string, "null"] }
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        version: { type: string, description: Shared by the files of a deleted directory }
+                        path: { type: string }
+                        size: { type: integer }
+                        modified: { type: string, format: date-time }
+                        replaced: { type: string, format: date-time }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Delete the files of a version at or below a path permanently. Only on the volume's host
+      x-owner-only: true
+      parameters:
+        - { name: path, in: query, required: true, schema: { type: string } }
+        - { name: version, in: query, required: true, schema: { type: string } }
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/versions/restore:
+    post:
+      summary: Put back the files of a version at or below a path. What has their names becomes a version
+      x-owner-only: true
+      parameters:
+        - { name: path, in: query, required: true, schema: { type: string } }
+        - { name: version, in: query, required: true, schema: { type: string } }
+      responses:
+        "200": { description: They are durable, content: { application/json: { schema: { type: object, properties: { file_count: { type: integer } } } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/volumes/restore:
     post:
       summary: Return a removed volume to the tree
@@ -1224,6 +1332,8 @@ paths:
                 name: { type: string, maxLength: 64 }
                 folders: { type: array, minItems: 1, maxItems: 64, items: { type: string }, description: "The paths that it may see. Absent keeps the current ones, at first `/`" }
                 read_only: { type: boolean, description: "Absent keeps the current value, at first false" }
+                upload: { type: string, description: "The directory of a managed volume below which it may write; it is created, and added to limited folders. Empty withdraws the right, and absent keeps it" }
+                quota: { type: string, description: "The most that the directory may hold with its versions, such as `20 GB`. Absent keeps the current value, at first 250 GB" }
       responses:
         "200":
           description: The client's credentials
@@ -1234,6 +1344,8 @@ paths:
                 properties:
                   name: { type: string }
                   paired_at: { type: string, format: date-time }
+                  upload: { type: [string, "null"], description: "Absent if it may not upload, and null if the directory was deleted" }
+                  quota_bytes: { type: integer }
                   folders: { type: array, items: { type: string } }
                   read_only: { type: boolean }
                   url: { type: string, description: A one-time sign-in link }
@@ -1670,6 +1782,16 @@ components:
         field: { type: string }
         winner: { $ref: "#/components/schemas/FieldRevision" }
         losers: { type: array, items: { $ref: "#/components/schemas/FieldRevision" } }
+    Upload:
+      type: object
+      required: [status]
+      properties:
+        status: { enum: [created, unchanged, incomplete, digest_needed], description: "The first two acknowledge the file. After `digest_needed`, offer it again with `sha256`" }
+        offset: { type: integer, description: "If incomplete, the bytes that the host has" }
+        path: { type: string }
+        id: { $ref: "#/components/schemas/Id" }
+        size: { type: integer }
+        sha256: { type: string }
     Volume:
       type: object
       properties:
@@ -1713,7 +1835,7 @@ components:
         shared_authority: { type: boolean, description: "Every member holds the authority's key, as up to version 0.3.0" }
         other_clients: { type: array, items: { type: object }, description: "Those of the other members: as in `clients`, with the `device` that paired each" }
         unconfirmed_revocations: { type: array, items: { type: object, properties: { name: { type: string }, devices: { type: array, items: { type: string }, description: The members that may still accept it } } } }
-        clients: { type: array, items: { type: object, properties: { name: { type: string }, paired_at: { type: string, format: date-time }, folders: { type: array, items: { type: string } }, read_only: { type: boolean } } } }
+        clients: { type: array, items: { type: object, properties: { name: { type: string }, paired_at: { type: string, format: date-time }, folders: { type: array, items: { type: string } }, read_only: { type: boolean }, upload: { type: [string, "null"] }, quota_bytes: { type: integer } } } }
     Device:
       type: object
       required: [name, connected, bytes_sent, bytes_received]

@@ -109,7 +109,8 @@ class GrantTest extends PairedClientFixture {
             "/v1/offline/session",
             "/v1/search",
             "/v1/stat",
-            "/v1/status");
+            "/v1/status",
+            "/v1/uploads/directories");
   }
 
   @Test

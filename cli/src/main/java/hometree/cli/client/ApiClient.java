@@ -183,9 +183,9 @@ public final class ApiClient {
         output.write(Json.formatJson(body).getBytes(UTF_8));
       }
     }
-    Path upload = request.getUpload();
-    if (upload != null) {
-      uploadFile(connection, upload);
+    ApiRequest.Content content = request.getContent();
+    if (content != null) {
+      sendContent(connection, content);
     }
 
     int status = connection.getResponseCode();
@@ -203,12 +203,13 @@ public final class ApiClient {
     return connection;
   }
 
-  private static void uploadFile(HttpURLConnection connection, Path file) throws IOException {
+  private static void sendContent(HttpURLConnection connection, ApiRequest.Content content)
+      throws IOException {
     connection.setDoOutput(true);
     connection.setRequestProperty("Content-Type", "application/octet-stream");
-    connection.setFixedLengthStreamingMode(Files.size(file));
+    connection.setFixedLengthStreamingMode(content.length());
     try (OutputStream output = connection.getOutputStream()) {
-      Files.copy(file, output);
+      content.writer().writeContent(output);
     }
   }
 

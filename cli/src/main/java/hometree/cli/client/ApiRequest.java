@@ -3,7 +3,10 @@ package hometree.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URLEncoder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -16,12 +19,20 @@ public final class ApiRequest {
   /** Long enough for a disk to spin up; short enough to report a frozen device. */
   private static final Duration DEFAULT_READ_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Writes a binary body. */
+  @FunctionalInterface
+  public interface ContentWriter {
+    void writeContent(OutputStream output) throws IOException;
+  }
+
+  record Content(long length, ContentWriter writer) {}
+
   private final String method;
   private final String endpoint;
   private final Map<String, String> parameters = new LinkedHashMap<>();
   private final Map<String, String> headers = new LinkedHashMap<>();
   private @Nullable JsonNode body;
-  private @Nullable Path upload;
+  private @Nullable Content content;
   private Duration readTimeout = DEFAULT_READ_TIMEOUT;
 
   public ApiRequest(String method, String endpoint) {
@@ -63,8 +74,13 @@ public final class ApiRequest {
   }
 
   /** Makes the content of {@code file} the body. */
-  public ApiRequest withUpload(Path file) {
-    upload = file;
+  public ApiRequest withUpload(Path file) throws IOException {
+    return withContent(Files.size(file), output -> Files.copy(file, output));
+  }
+
+  /** Makes the {@code length} bytes that {@code writer} writes the body. */
+  public ApiRequest withContent(long length, ContentWriter writer) {
+    content = new Content(length, writer);
     return this;
   }
 
@@ -93,8 +109,8 @@ public final class ApiRequest {
     return body;
   }
 
-  @Nullable Path getUpload() {
-    return upload;
+  @Nullable Content getContent() {
+    return content;
   }
 
   Duration getReadTimeout() {

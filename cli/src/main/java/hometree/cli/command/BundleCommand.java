@@ -50,7 +50,8 @@ final class BundleCommand {
       @Option(
               names = "--from-retired",
               description = "Accept the unsynced edits of a retired device.")
-          boolean acceptsRetired) {
+          boolean acceptsRetired)
+      throws IOException {
     Path file = context.parseLocalPath(path);
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
       throw new CommandException(file + " is not a readable file: check the path");

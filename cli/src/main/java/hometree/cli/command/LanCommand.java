@@ -3,6 +3,8 @@ package hometree.cli.command;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.cli.client.ApiRequest;
+import hometree.cli.client.Entries;
+import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
 import hometree.cli.output.Table;
@@ -77,8 +79,31 @@ final class LanCommand {
               description = "Limit the phone to this folder. Repeatable; / is the whole tree.")
           @Nullable List<String> folderPaths,
       @Option(names = "--read-only", negatable = true, description = "Refuse the phone's edits.")
-          @Nullable Boolean isReadOnly) {
-    ObjectNode body = Json.createObject().put("name", name).put("read_only", isReadOnly);
+          @Nullable Boolean isReadOnly,
+      @Option(
+              names = "--upload",
+              paramLabel = "TREE_DIRECTORY",
+              description = "Let the phone write files below this directory of a managed volume.")
+          @Nullable String uploadPath,
+      @Option(names = "--no-upload", description = "Withdraw that right.") boolean withdrawsUpload,
+      @Option(
+              names = "--quota",
+              paramLabel = "SIZE",
+              description = "The most that the upload directory may hold. Default: 250 GB.")
+          @Nullable String quota) {
+    if (withdrawsUpload && uploadPath != null) {
+      throw CommandException.ofUsage("give either --upload or --no-upload");
+    }
+    ObjectNode body =
+        Json.createObject()
+            .put("name", name)
+            .put("read_only", isReadOnly)
+            .put(
+                "upload",
+                withdrawsUpload
+                    ? ""
+                    : uploadPath == null ? null : Entries.normalizePath(uploadPath))
+            .put("quota", quota);
     if (folderPaths != null) {
       folderPaths.forEach(body.putArray("folders")::add);
     }
@@ -148,7 +173,20 @@ final class LanCommand {
   private static String describeAccess(JsonNode client) {
     List<String> paths = client.path("folders").valueStream().map(JsonNode::asText).toList();
     return (client.path("read_only").asBoolean() ? "reads " : "reads and edits ")
-        + (paths.isEmpty() ? "nothing: its folders were deleted" : String.join(", ", paths));
+        + (paths.isEmpty() ? "nothing: its folders were deleted" : String.join(", ", paths))
+        + describeUpload(client);
+  }
+
+  private static String describeUpload(JsonNode client) {
+    if (!client.has("quota_bytes")) {
+      return "";
+    }
+    return client.hasNonNull("upload")
+        ? "; uploads up to %s to %s"
+            .formatted(
+                Formats.formatSize(client.path("quota_bytes").asLong()),
+                client.path("upload").asText())
+        : "; its upload directory was deleted";
   }
 
   /** Draws two rows of modules per line. Light modules are the ink, as on a dark terminal. */

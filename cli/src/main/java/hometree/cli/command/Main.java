@@ -41,6 +41,8 @@ public final class Main {
           WhereisCommand.class,
           CatCommand.class,
           GetCommand.class,
+          PutCommand.class,
+          VersionsCommand.class,
           PinCommand.class,
           UnpinCommand.class,
           BackupCommand.class,

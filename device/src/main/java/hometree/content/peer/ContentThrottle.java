@@ -65,6 +65,11 @@ public final class ContentThrottle {
     }
   }
 
+  /** As {@link #acquire}, for a caller that another thread ends by closing its stream. */
+  public void acquireBytes(int byteCount) throws IOException {
+    acquire(byteCount, () -> {});
+  }
+
   private synchronized long reserveBytes(int byteCount) {
     reservedBytes += byteCount;
     return reservedBytes - byteCount;

@@ -158,7 +158,7 @@ public final class Protocol {
             reader.readId()));
   }
 
-  static byte[] encodeError(HometreeException error) {
+  public static byte[] encodeError(HometreeException error) {
     String message = error.getMessage();
     return new ByteWriter()
         .writeString(error.getCode().name())
@@ -166,7 +166,7 @@ public final class Protocol {
         .toByteArray();
   }
 
-  static HometreeException decodeError(byte[] bytes) {
+  public static HometreeException decodeError(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     String name = reader.readString();
     ErrorCode code =

@@ -123,6 +123,21 @@ public final class PassScheduler implements Pass.PendingChanges {
     return pass.completion;
   }
 
+  /**
+   * Starts a pass over {@code paths}, which hometree has changed, and returns whether it finishes.
+   */
+  public CompletableFuture<Boolean> checkPaths(List<VolumePath> paths) {
+    repairArrivedScans();
+    startDuePasses();
+    holdRoot();
+    if (search != null) {
+      return requestedCompletion;
+    }
+    Pass pass = openPass(Pass.Kind.RECORD);
+    pass.addChanges(DirtyPaths.Changes.ofPaths(paths, context.environment().getMonotonicNanos()));
+    return pass.completion;
+  }
+
   /** Does the next step of every pass, and returns whether more can be done at once. */
   public boolean advance() {
     context.assumedSaves().correctSavesIfDue(context);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -50,7 +51,15 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   }
 
   /** What to examine by directory, and when the first of it was notified. */
-  public record Changes(Map<VolumePath, Scope> scopes, long firstChangeNanos) {}
+  public record Changes(Map<VolumePath, Scope> scopes, long firstChangeNanos) {
+    public static Changes ofPaths(List<VolumePath> paths, long nowNanos) {
+      Map<VolumePath, Scope> scopes = new LinkedHashMap<>();
+      for (VolumePath path : paths) {
+        scopes.computeIfAbsent(path.getParent(), _ -> new Scope()).names.add(path.getName());
+      }
+      return new Changes(scopes, nowNanos);
+    }
+  }
 
   /** Whether a pass has started to search for the target of a move. */
   private enum MoveState {

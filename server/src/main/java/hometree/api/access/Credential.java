@@ -27,7 +27,7 @@ public record Credential(String token, Route.Role role, Grant grant) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   public Credential(String token, Route.Role role) {
-    this(token, role, Grant.UNLIMITED);
+    this(token, role, role == Route.Role.OWNER ? Grant.OWNER : Grant.UNLIMITED);
   }
 
   /** Returns 144 random bits as text that is safe in URLs, headers and cookies. */

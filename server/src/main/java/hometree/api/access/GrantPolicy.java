@@ -35,6 +35,7 @@ final class GrantPolicy {
           SELECTION_ROUTE,
           "GET /v1/status",
           "GET /v1/events",
+          "GET /v1/uploads/directories",
           "GET /v1/lan/members",
           "POST /v1/offline/delta",
           "POST /v1/offline/edits",
@@ -49,10 +50,26 @@ final class GrantPolicy {
           "OPTIONS /*",
           "PROPFIND /*");
 
+  /** The routes that write only through {@link hometree.http.UploadAccess}. */
+  private static final Set<String> UPLOAD_ROUTES =
+      Set.of(
+          "POST /v1/uploads/offers",
+          "PUT /v1/uploads",
+          "POST /v1/uploads/directories",
+          "PUT /dav/*",
+          "POST /dav/*",
+          "MKCOL /dav/*",
+          "MOVE /dav/*",
+          "COPY /dav/*",
+          "DELETE /dav/*");
+
   private GrantPolicy() {}
 
   static void authorizeRoute(Grant grant, Route route) {
     String name = route.method() + " " + route.path();
+    if (grant.upload() != null && UPLOAD_ROUTES.contains(name)) {
+      return;
+    }
     if (grant.isReadOnly()
         && !READ_METHODS.contains(route.method())
         && !QUERY_ROUTES.contains(name)) {

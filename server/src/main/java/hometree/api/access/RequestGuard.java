@@ -101,7 +101,7 @@ public final class RequestGuard {
     if (route.requiredRole() == Route.Role.ANONYMOUS && !isCrossOrigin) {
       return Grant.UNLIMITED;
     }
-    // Browsers resend a Basic password by themselves, so it opens nothing but read-only WebDAV.
+    // Browsers resend a Basic password by themselves, so it opens nothing but WebDAV.
     boolean isWebDav = route.requiredRole() == Route.Role.READER;
     Credential credential = authenticateClient(request, isWebDav);
     Route.Role role = credential.role();

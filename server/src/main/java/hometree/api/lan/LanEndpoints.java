@@ -16,6 +16,7 @@ import hometree.http.Route;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.transport.address.Address;
+import hometree.node.Node;
 import hometree.tree.Entry;
 import hometree.tree.GrantedFolder;
 import hometree.tree.TreeView;
@@ -31,12 +32,14 @@ import org.jspecify.annotations.Nullable;
 public final class LanEndpoints implements Endpoints {
   private static final Address DEFAULT_ADDRESS = new Address("0.0.0.0", 7443);
 
+  private final Node node;
   private final Tree tree;
   private final LanAccess lan;
   private final LoginCodes loginCodes;
 
-  public LanEndpoints(Tree tree, LanAccess lan, LoginCodes loginCodes) {
-    this.tree = tree;
+  public LanEndpoints(Node node, LanAccess lan, LoginCodes loginCodes) {
+    this.node = node;
+    this.tree = node.getTree();
     this.lan = lan;
     this.loginCodes = loginCodes;
   }
@@ -117,14 +120,18 @@ public final class LanEndpoints implements Endpoints {
   }
 
   private void pairClient(Exchange exchange) throws IOException {
-    JsonObject body = exchange.readJson("name", "folders", "read_only");
+    JsonObject body = exchange.readJson("name", "folders", "read_only", "upload", "quota");
+    String name = body.requireString("name");
+    UploadPairing upload = UploadPairing.prepare(node, exchange, body);
     PairedClient client =
         lan.pairClient(
-            body.requireString("name"),
+            name,
             grant ->
-                new Grant(
-                    body.hasMember("folders") ? resolveFolders(body) : grant.folderIds(),
-                    body.getBoolean("read_only", grant.isReadOnly())));
+                upload.updateGrant(
+                    new Grant(
+                        body.hasMember("folders") ? resolveFolders(body) : grant.folderIds(),
+                        body.getBoolean("read_only", grant.isReadOnly()),
+                        grant.upload())));
     LanAccess.Status status = lan.getStatus();
     String baseUrl = status.urls().getFirst();
     String url = LoginCodes.formatLoginUrl(baseUrl, loginCodes.createCode(client.credential()));
@@ -209,6 +216,11 @@ public final class LanEndpoints implements Endpoints {
             ? grant.folderIds().stream().flatMap(this::findPath).toList()
             : List.of("/"));
     json.writeBooleanField("read_only", grant.isReadOnly());
+    if (grant.upload() != null) {
+      json.writeStringField(
+          "upload", findPath(grant.upload().directoryId().toString()).findAny().orElse(null));
+      json.writeNumberField("quota_bytes", grant.upload().quotaBytes());
+    }
   }
 
   /** Returns no path if the folder has been deleted, or has left the one that named it. */

@@ -6,6 +6,8 @@ import hometree.http.Grant;
 import hometree.http.Json;
 import hometree.http.JsonObject;
 import hometree.http.Route;
+import hometree.http.UploadGrant;
+import hometree.model.Id;
 import hometree.node.RevocationLog;
 import hometree.node.StateDirectory;
 import hometree.transport.address.Address;
@@ -102,12 +104,26 @@ record LanSettings(
 
   static Grant readGrant(JsonObject json) {
     return new Grant(
-        json.getStrings("folder_ids", MAX_FOLDERS), json.getBoolean("read_only", false));
+        json.getStrings("folder_ids", MAX_FOLDERS),
+        json.getBoolean("read_only", false),
+        readUploadGrant(json));
   }
 
   static void writeGrant(JsonGenerator json, Grant grant) throws IOException {
     Json.writeStrings(json, "folder_ids", grant.folderIds());
     json.writeBooleanField("read_only", grant.isReadOnly());
+    if (grant.upload() != null) {
+      Json.writeText(json, "upload_directory_id", grant.upload().directoryId());
+      Json.writeText(json, "upload_quota_bytes", grant.upload().quotaBytes());
+    }
+  }
+
+  private static @Nullable UploadGrant readUploadGrant(JsonObject json) {
+    String directoryId = json.findString("upload_directory_id");
+    return directoryId == null || Id.parse(directoryId).isNone()
+        ? null
+        : new UploadGrant(
+            Id.parse(directoryId), Long.parseLong(json.requireString("upload_quota_bytes")));
   }
 
   static LanSettings readFrom(StateDirectory directory) {

@@ -1,0 +1,85 @@
+package hometree.upload;
+
+import hometree.managed.ManagedDirectory;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.model.Revision;
+import hometree.model.Sha256;
+import hometree.replica.Replica;
+import hometree.scan.LocalFiles;
+import hometree.scan.VolumeManager;
+import hometree.scan.disk.VolumePath;
+import hometree.tree.Tree;
+import hometree.tree.copies.Fingerprint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** One managed volume on its host: its disk, its records and its scanner. Thread-safe. */
+record HostContext(
+    Id volume, ManagedDirectory disk, Replica replica, Tree tree, VolumeManager volumes) {
+  VolumeRecords readRecords() {
+    return new VolumeRecords(replica.getSnapshot(), volume);
+  }
+
+  LocalFiles getLocalFiles() {
+    return volumes.getLocalFiles();
+  }
+
+  /** Returns the recorded SHA-256 of {@code file} if the disk still holds that content, or null. */
+  @Nullable String findVerifiedDigest(Revision file) {
+    Id id = file.key().subject();
+    byte[] digest = Fingerprint.findSha256(replica.getSnapshot(), id, file.contentVersion());
+    if (digest == null || getLocalFiles().findUnverified(id) != null) {
+      return null;
+    }
+    try (LocalFiles.Reader _ = getLocalFiles().open(id, file.contentVersion())) {
+      return HexFormat.of().formatHex(digest);
+    } catch (HometreeException changed) {
+      return null;
+    }
+  }
+
+  /** Reads the file {@code path} and returns its SHA-256, or null if the read fails. */
+  @Nullable String hashFile(VolumePath path) {
+    MessageDigest digest = Sha256.createDigest();
+    try (InputStream input =
+        new DigestInputStream(Channels.newInputStream(disk.openFile(path)), digest)) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return HexFormat.of().formatHex(digest.digest());
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
+  /** Throws {@code INVALID_PATH} if the scanner would not list a file at {@code path}. */
+  void requireListed(VolumePath path) {
+    if (volumes.isIgnored(volume, path)) {
+      throw createIgnoredFailure(path);
+    }
+  }
+
+  /** Throws {@code EDIT_CONFLICT}, as WebDAV requires, unless the parent is a directory. */
+  void requireParent(VolumePath path) {
+    BasicFileAttributes parent = disk.readAttributes(path.getParent());
+    if (parent == null || !parent.isDirectory()) {
+      throw new HometreeException(
+          ErrorCode.EDIT_CONFLICT,
+          "the directory \"%s\" does not exist; create it first".formatted(path.getParent()));
+    }
+  }
+
+  static HometreeException createIgnoredFailure(VolumePath path) {
+    return new HometreeException(
+        ErrorCode.INVALID_PATH,
+        "\"%s\" would not be listed, because the volume ignores or excludes it; choose another path"
+            .formatted(path));
+  }
+}

@@ -1,0 +1,165 @@
+package hometree.upload;
+
+import hometree.index.RecordTable;
+import hometree.managed.StagedFile;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.replica.Futures;
+import hometree.scan.disk.VolumePath;
+import hometree.tree.column.Kind;
+import hometree.tree.copies.Fingerprint;
+import hometree.upload.FileCommitter.PendingFile;
+import hometree.upload.Outcome.Status;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers one {@link Operation.Offer} from the files in the uploader's directory, and from no
+ * others, so that a client cannot test whether the household has some content. Not thread-safe.
+ */
+final class KnownContent {
+  /** Sending a smaller file costs less than a search for its content. */
+  private static final long MIN_SEARCHED_BYTES = 64 << 10;
+
+  private final HostContext host;
+  private final Quotas quotas;
+  private final FileReceiver receiver;
+  private final Uploader uploader;
+  private final Operation.Offer offer;
+  private final FileNames names;
+  private final LongSet knownSizes = new LongOpenHashSet();
+  private final Map<String, Integer> rowsByDigest = new HashMap<>();
+  private final List<PendingFile> pendingFiles = new ArrayList<>();
+  private final List<Transfer> copies = new ArrayList<>();
+
+  KnownContent(
+      HostContext host,
+      Quotas quotas,
+      FileReceiver receiver,
+      Uploader uploader,
+      Operation.Offer offer) {
+    this.host = host;
+    this.quotas = quotas;
+    this.receiver = receiver;
+    this.uploader = uploader;
+    this.offer = offer;
+    names = new FileNames(host);
+  }
+
+  /** A file that is refused counts as incomplete, so that its own request gets the reason. */
+  Reply answerOffer(FileCommitter committer) {
+    indexFiles();
+    try {
+      List<CompletableFuture<Reply>> replies = new ArrayList<>();
+      for (FileOffer file : offer.files()) {
+        try {
+          replies.add(examineFile(file));
+        } catch (HometreeException e) {
+          replies.add(CompletableFuture.failedFuture(e));
+        }
+      }
+      committer.commitFiles(pendingFiles);
+      List<Outcome> outcomes = new ArrayList<>();
+      List<Id> revisions = new ArrayList<>();
+      for (int index = 0; index < replies.size(); index++) {
+        FileOffer file = offer.files().get(index);
+        Reply reply = Futures.awaitResult(replies.get(index).exceptionally(_ -> Reply.EMPTY));
+        boolean isMissing =
+            reply.outcomes().stream().allMatch(outcome -> outcome.status() == Status.INCOMPLETE);
+        outcomes.add(
+            isMissing
+                ? Outcome.ofPending(
+                    Status.INCOMPLETE, file.path(), receiver.getReceivedBytes(uploader, file))
+                : reply.outcomes().getFirst());
+        revisions.addAll(reply.revisions());
+      }
+      return Reply.ofOutcomes(outcomes, revisions);
+    } finally {
+      copies.forEach(Transfer::close);
+    }
+  }
+
+  private void indexFiles() {
+    LongSet sizes = new LongOpenHashSet();
+    offer.files().stream().filter(this::isSearched).forEach(file -> sizes.add(file.size()));
+    VolumeRecords records = names.records;
+    RecordTable table = records.snapshot.getTable();
+    if (sizes.isEmpty()) {
+      return;
+    }
+    records.forEachDescendant(
+        uploader.directory(),
+        row -> {
+          if (table.getType(row) == RecordType.FILE && sizes.contains(table.getSize(row))) {
+            Revision file = table.readWinner(row);
+            byte[] digest =
+                Fingerprint.findSha256(
+                    records.snapshot, file.key().subject(), file.contentVersion());
+            if (digest != null) {
+              knownSizes.add(table.getSize(row));
+              rowsByDigest.put(HexFormat.of().formatHex(digest), row);
+            }
+          }
+        });
+  }
+
+  private boolean isSearched(FileOffer file) {
+    return file.size() >= MIN_SEARCHED_BYTES || isSkippedIfKnown(file);
+  }
+
+  private boolean isSkippedIfKnown(FileOffer file) {
+    return offer.skipsKnownMedia()
+        && file.size() > 0
+        && Kind.isMediaFile(file.path().getName().toString(), file.size());
+  }
+
+  private CompletableFuture<Reply> examineFile(FileOffer file) {
+    UploadPaths.requireWritable(uploader, file.path());
+    FileNames.Candidates candidates = names.listCandidates(file, _ -> false);
+    boolean mayBeElsewhere = isSearched(file) && knownSizes.contains(file.size());
+    String sha256 = file.sha256();
+    if (candidates.equalSizeFiles().isEmpty() && !mayBeElsewhere) {
+      return CompletableFuture.completedFuture(Reply.EMPTY);
+    }
+    if (sha256 == null) {
+      Outcome outcome = Outcome.ofPending(Status.DIGEST_NEEDED, file.path(), 0);
+      return CompletableFuture.completedFuture(Reply.ofOutcomes(List.of(outcome), List.of()));
+    }
+    Integer row = rowsByDigest.get(sha256);
+    if (row == null || !isSearched(file) || names.findEqualFile(candidates, sha256) != null) {
+      return submitFile(PendingFile.ofAddition(file, null));
+    }
+    Revision known = names.records.snapshot.getTable().readWinner(row);
+    VolumePath knownPath = Objects.requireNonNull(names.records.findPath(row));
+    if (!isSkippedIfKnown(file)) {
+      host.requireListed(file.path());
+      Transfer copy = LocalCopies.stageCopy(host, quotas, uploader, known, file.path());
+      copies.add(copy);
+      StagedFile content = copy.getFile();
+      return submitFile(PendingFile.ofAddition(copy.finishFile(file), content));
+    }
+    if (!sha256.equals(host.findVerifiedDigest(known))) {
+      throw new HometreeException(ErrorCode.REVISION_CHANGED, knownPath + " has changed");
+    }
+    Outcome outcome =
+        new Outcome(
+            Status.UNCHANGED, knownPath, known.key().subject(), known.body().size(), sha256);
+    return CompletableFuture.completedFuture(
+        Reply.ofOutcomes(List.of(outcome), List.of(known.id())));
+  }
+
+  private CompletableFuture<Reply> submitFile(PendingFile file) {
+    pendingFiles.add(file);
+    return file.reply();
+  }
+}

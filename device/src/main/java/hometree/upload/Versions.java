@@ -1,0 +1,183 @@
+package hometree.upload;
+
+import hometree.managed.FileChange;
+import hometree.managed.ManagedDirectory;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.VolumePath;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replaced and deleted uploads of one volume, as plain files at {@code
+ * .hometree/versions/ID/PATH}. An ID is the time of the change. Nothing expires. Thread-safe.
+ */
+final class Versions {
+  private static final VolumePath ROOT = ManagedDirectory.METADATA.resolve(FileName.of("versions"));
+  private static final DateTimeFormatter ID_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+  private final ManagedDirectory disk;
+
+  /** A cache, by upload directory. Guarded by this, as is the next field. */
+  private final Map<VolumePath, Long> usageByDirectory = new HashMap<>();
+
+  private long lastIdMillis;
+
+  Versions(ManagedDirectory disk) {
+    this.disk = disk;
+  }
+
+  /** Returns an ID that no version has, even after the clock was set back. */
+  synchronized String createId() {
+    String id;
+    do {
+      lastIdMillis = Math.max(lastIdMillis + 1, System.currentTimeMillis());
+      id = ID_FORMAT.format(Instant.ofEpochMilli(lastIdMillis));
+    } while (disk.readAttributes(getPath(id, VolumePath.ROOT)) != null);
+    return id;
+  }
+
+  static VolumePath getPath(String id, VolumePath path) {
+    return UploadPaths.rebasePath(path, VolumePath.ROOT, ROOT.resolve(FileName.of(id)));
+  }
+
+  /** Counts the version {@code id} of {@code path}, if the change has created it. */
+  synchronized void addUsage(String id, VolumePath path) {
+    usageByDirectory.replaceAll((directory, usage) ->
+        UploadPaths.isBelow(path, directory) ? usage + measureUsage(id, path) : usage);
+    // A deleted ancestor takes the upload directory's files with it.
+    usageByDirectory.keySet().removeIf(cached -> UploadPaths.isAtOrBelow(cached, path));
+  }
+
+  /** Returns what the versions of the entries below {@code directory} count towards a quota. */
+  synchronized long getUsage(VolumePath directory) {
+    return usageByDirectory.computeIfAbsent(
+        directory, _ -> listIds().stream().mapToLong(id -> measureUsage(id, directory)).sum());
+  }
+
+  /** Returns a page of the versions of the files at or below {@code path}, newest first. */
+  List<Version> listVersions(VolumePath path, int offset, int limit) {
+    List<Version> page = new ArrayList<>();
+    int remainingOffset = offset;
+    for (String id : listIds()) {
+      List<Version> files = listFiles(id, path);
+      files.stream().skip(remainingOffset).limit(limit - page.size()).forEach(page::add);
+      remainingOffset = Math.max(0, remainingOffset - files.size());
+      if (page.size() == limit) {
+        break;
+      }
+    }
+    return page;
+  }
+
+  /** Returns the files of the version {@code id} at or below {@code path}, of which it has some. */
+  List<Version> requireFiles(String id, VolumePath path) {
+    List<Version> files = parseId(id) == null ? List.of() : listFiles(id, path);
+    if (files.isEmpty()) {
+      throw new HometreeException(
+          ErrorCode.NOT_FOUND,
+          "\"%s\" has no version \"%s\"; \"hometree versions list\" shows them"
+              .formatted(path, id));
+    }
+    return files;
+  }
+
+  /**
+   * Deletes the directories at or below {@code path} that a restoration of {@code id} has emptied.
+   */
+  synchronized void deleteEmptyDirectories(String id, VolumePath path) {
+    usageByDirectory.clear();
+    List<FileChange> deletions = new ArrayList<>();
+    for (VolumePath entry = path; !entry.isRoot(); entry = entry.getParent()) {
+      deletions.addFirst(new FileChange.Delete(getPath(id, entry.getParent())));
+    }
+    forEachEntry(
+        id,
+        path,
+        (entry, attributes) -> {
+          if (attributes.isDirectory()) {
+            deletions.add(new FileChange.Delete(getPath(id, entry)));
+          }
+        });
+    // Those that hold other files of this version fail.
+    var _ = disk.applyChanges(deletions.reversed());
+  }
+
+  /** Deletes the version {@code id} at or below {@code path}, permanently. */
+  synchronized void deleteVersion(String id, VolumePath path) {
+    List<FileChange> deletions = new ArrayList<>();
+    forEachEntry(id, path, (entry, _) -> deletions.add(new FileChange.Delete(getPath(id, entry))));
+    usageByDirectory.clear();
+    List<FileChange.Failure> failures = disk.applyChanges(deletions.reversed());
+    if (!failures.isEmpty()) {
+      throw failures.getFirst().cause();
+    }
+    deleteEmptyDirectories(id, path);
+  }
+
+  private List<Version> listFiles(String id, VolumePath path) {
+    List<Version> files = new ArrayList<>();
+    long replacedMillis = Instant.from(ID_FORMAT.parse(id)).toEpochMilli();
+    forEachEntry(
+        id,
+        path,
+        (entry, attributes) -> {
+          if (attributes.isRegularFile()) {
+            long modifiedMillis = attributes.lastModifiedTime().toMillis();
+            files.add(new Version(id, entry, attributes.size(), modifiedMillis, replacedMillis));
+          }
+        });
+    files.sort(Comparator.comparing(file -> file.path().toString()));
+    return files;
+  }
+
+  private long measureUsage(String id, VolumePath path) {
+    long[] usage = {0};
+    forEachEntry(
+        id,
+        path,
+        (_, attributes) ->
+            usage[0] += Quotas.roundUp(attributes.isRegularFile() ? attributes.size() : 0));
+    return usage[0];
+  }
+
+  private void forEachEntry(
+      String id, VolumePath path, BiConsumer<VolumePath, BasicFileAttributes> visitor) {
+    VolumePath top = getPath(id, VolumePath.ROOT);
+    DiskWalk.forEachEntry(
+        disk,
+        getPath(id, path),
+        (entry, attributes) ->
+            visitor.accept(UploadPaths.rebasePath(entry, top, VolumePath.ROOT), attributes));
+  }
+
+  private List<String> listIds() {
+    List<String> ids = new ArrayList<>();
+    disk.listDirectory(ROOT, (name, _) -> ids.add(name.toString()));
+    return ids.stream()
+        .filter(id -> parseId(id) != null)
+        .sorted(Comparator.reverseOrder())
+        .toList();
+  }
+
+  private static @Nullable Instant parseId(String id) {
+    try {
+      return Instant.from(ID_FORMAT.parse(id));
+    } catch (DateTimeParseException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,287 @@
+package hometree.upload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hometree.api.TestClient;
+import hometree.api.access.Credential;
+import hometree.testing.RequiresPrograms;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class WebDavWriteTest extends UploadFixture {
+  @Test
+  @RequiresPrograms("litmus")
+  void litmusBasicAndCopymovePass() throws Exception {
+    String output =
+        runProgram(
+            Map.of("TESTS", "basic copymove"),
+            List.of(
+                "litmus",
+                laptop.server().getUrl() + "/dav" + directory + "/",
+                "me",
+                laptop.server().getToken()));
+    assertThat(output.lines().filter(line -> line.contains("summary for")))
+        .as(output)
+        .hasSize(2)
+        .allMatch(line -> line.contains(" 0 failed. 100.0%"));
+    assertThat(output).doesNotContain("SKIPPED");
+  }
+
+  @Test
+  @RequiresPrograms("rclone")
+  void rcloneSyncsMovesAndDeletes() throws Exception {
+    Path source = Files.createDirectories(temporary.resolve("source/sub dir")).getParent();
+    for (String name :
+        List.of("100%.txt", "a+b #1?.txt", "日本語🙂", "sub dir/empty", "sub dir/old.txt")) {
+      Files.writeString(source.resolve(name), name.endsWith("empty") ? "" : name);
+      Files.setLastModifiedTime(
+          source.resolve(name), FileTime.from(Instant.parse("2019-07-14T12:00:00Z")));
+    }
+    String remote = ":webdav:" + directory.substring(1) + "/camera";
+    runRclone("sync", source.toString(), remote);
+    assertThat(Files.getLastModifiedTime(disk.resolve("camera/100%.txt")))
+        .isEqualTo(Files.getLastModifiedTime(source.resolve("100%.txt")));
+
+    Files.writeString(source.resolve("100%.txt"), "second version");
+    Files.delete(source.resolve("sub dir/old.txt"));
+    runRclone("sync", source.toString(), remote);
+    runRclone("moveto", remote, remote + "-moved");
+    runRclone("check", "--download", source.toString(), remote + "-moved");
+    assertThat(listVersions().findValuesAsText("path"))
+        .containsExactlyInAnyOrder(
+            directory + "/camera/100%.txt", directory + "/camera/sub dir/old.txt");
+  }
+
+  /** The sequence that FolderSync is reported to send. */
+  @Test
+  void temporaryNameIsListedAtOnceAndKeepsItsDigestWhenMoved() {
+    assertThat(
+            laptop
+                .getAnonymousClient()
+                .send("PUT", getUrl("a.jpg"), "x")
+                .getHeader("WWW-Authenticate"))
+        .startsWith("Basic");
+    for (String ancestor : List.of("/Devices", VOLUME, directory)) {
+      client.send("MKCOL", "/dav" + ancestor + "/", "").assertProblem(405, "method_not_allowed");
+    }
+    for (String content : List.of("photo", "edited photo")) {
+      TestClient.Reply put =
+          client
+              .withHeader("X-OC-Mtime", "1563105600.25")
+              .send("PUT", getUrl("a.jpg.tacitpart"), content);
+      assertThat(put.getStatus()).isEqualTo(201);
+      assertThat(put.getHeader("X-OC-MTime")).isEqualTo("accepted");
+      assertThat(
+              client
+                  .withHeader("Depth", "0")
+                  .send("PROPFIND", getUrl("a.jpg.tacitpart"), "")
+                  .getText())
+          .contains("Sun, 14 Jul 2019 12:00:00 GMT");
+      assertThat(transferEntry("MOVE", "a.jpg.tacitpart", "a.jpg"))
+          .isEqualTo(content.equals("photo") ? 201 : 204);
+
+      assertThat(listNames(directory)).containsExactly("a.jpg");
+      assertThat(client.get(getUrl("a.jpg")).getText()).isEqualTo(content);
+      assertThat(
+              client
+                  .get("/v1/digest?path=" + directory + "/a.jpg")
+                  .requireJson()
+                  .path("sha256")
+                  .asText())
+          .isEqualTo(computeDigest(content));
+    }
+    assertThat(listVersions().findValuesAsText("size")).containsExactly("5");
+  }
+
+  @Test
+  void invalidMtimeDoesNotFailAnUpload() {
+    Instant start = Instant.now().minusSeconds(5);
+    for (String mtime : List.of("null", "-1", "0", "1.5E9x", "1563105600000000")) {
+      assertThat(
+              client
+                  .withHeader("X-OC-Mtime", mtime)
+                  .send("PUT", getUrl("a.jpg"), mtime)
+                  .getStatus())
+          .isIn(201, 204);
+      assertThat(
+              Instant.parse(
+                  client
+                      .get("/v1/stat?path=" + directory + "/a.jpg")
+                      .requireJson()
+                      .path("modified")
+                      .asText()))
+          .isAfter(start);
+    }
+  }
+
+  /** What iOS Shortcuts is reported to send. */
+  @Test
+  void formAddsItsFilesAndATruncatedOneAddsNothing() {
+    TestClient form = client.withHeader("Content-Type", "multipart/form-data; boundary=B");
+    String head =
+        "--B\r\nContent-Disposition: form-data; name=\"f\"; filename=\"C:\\\\é.jpg\"\r\n\r\n";
+    form.send("POST", getUrl(""), head + "first").assertProblem(400, "invalid_request");
+    assertNothingStored();
+
+    String field = "--B\r\nContent-Disposition: form-data; name=\"note\"\r\n\r\ntext\r\n";
+    form.send("POST", getUrl(""), field + head + "first\r\n" + head + "second\r\n--B--\r\n")
+        .requireJson();
+    assertThat(disk.resolve("é.jpg")).hasContent("first");
+    assertThat(disk.resolve("é (2).jpg")).hasContent("second");
+  }
+
+  @Test
+  void replacementKeepsIdAndAnnotationsAndItsVersionCanBeRestored() {
+    TestClient sameTime = client.withHeader("X-OC-Mtime", "1563105600");
+    sameTime.send("PUT", getUrl("a.txt"), "first");
+    String stat = "/v1/stat?path=" + directory + "/a.txt";
+    String id = client.get(stat).requireJson().path("id").asText();
+    client
+        .sendJson("POST", "/v1/edits", "{'edits':[{'id':'%s','add_tags':['kept']}]}".formatted(id))
+        .requireJson();
+    assertThat(client.get(getUrl("a.txt")).getText()).isEqualTo("first");
+    assertThat(sameTime.send("PUT", getUrl("a.txt"), "first").getStatus()).isEqualTo(204);
+    assertThat(listVersions()).isEmpty();
+
+    assertThat(sameTime.send("PUT", getUrl("A.TXT"), "other").getStatus()).isEqualTo(204);
+    assertThat(client.get(getUrl("a.txt")).getText()).isEqualTo("other");
+    assertThat(client.get(stat).requireJson().path("id").asText()).isEqualTo(id);
+
+    changeVersion(client, "POST", "/restore", listVersions().get(0)).requireJson();
+    assertThat(client.get(getUrl("a.txt")).getText()).isEqualTo("first");
+    assertThat(client.get(stat).requireJson().at("/tags/0").asText()).isEqualTo("kept");
+    JsonNode displaced = listVersions().get(0);
+    assertThat(
+            volumeRoot
+                .resolve(".hometree/versions/" + displaced.path("version").asText())
+                .resolve(volumeRoot.relativize(disk))
+                .resolve("a.txt"))
+        .hasContent("other");
+
+    assertThat(changeVersion(client, "DELETE", "", displaced).assertProblem(403, "forbidden"))
+        .contains("\"nas\"");
+    changeVersion(nas.getClient(), "DELETE", "", displaced).requireJson();
+    assertThat(listVersions()).isEmpty();
+  }
+
+  @Test
+  void deletedDirectoryIsRestoredWhole() {
+    putFile("trip/day/a.jpg", "a", "").requireJson();
+    putFile("trip/b.jpg", "b", "").requireJson();
+    assertThat(client.send("DELETE", getUrl("trip/"), "").getStatus()).isEqualTo(204);
+    assertThat(listNames(directory)).isEmpty();
+
+    String version = listVersions().at("/0/version").asText();
+    client
+        .send("POST", "/v1/versions/restore?path=" + directory + "&version=..", "")
+        .assertProblem(404, "not_found");
+    client
+        .send("POST", "/v1/versions/restore?path=" + directory + "&version=" + version, "")
+        .requireJson();
+    assertThat(client.get(getUrl("trip/day/a.jpg")).getText()).isEqualTo("a");
+    assertThat(client.get(getUrl("trip/b.jpg")).getText()).isEqualTo("b");
+    assertThat(volumeRoot.resolve(".hometree/versions/" + version)).doesNotExist();
+  }
+
+  @Test
+  void failedConditionOrChecksumKeepsTheOldFile() {
+    client.send("PUT", getUrl("a.txt"), "first");
+    String tag = client.get(getUrl("a.txt")).getHeader("ETag");
+    client
+        .withHeader("If-None-Match", "*")
+        .send("PUT", getUrl("a.txt"), "x")
+        .assertProblem(412, "precondition_failed");
+    client
+        .withHeader("Content-Range", "bytes 0-0/9")
+        .send("PUT", getUrl("a.txt"), "x")
+        .assertProblem(400, "invalid_request");
+    for (var header :
+        Map.of(
+                "OC-Checksum",
+                "SHA1:" + "0".repeat(40),
+                "Content-MD5",
+                "AAAAAAAAAAAAAAAAAAAAAA==",
+                "Content-Digest",
+                "sha-256=:AAAA:")
+            .entrySet()) {
+      client
+          .withHeader(header.getKey(), header.getValue())
+          .send("PUT", getUrl("a.txt"), "x")
+          .assertProblem(400, "digest_mismatch");
+    }
+    assertThat(disk.resolve("a.txt")).hasContent("first");
+
+    TestClient conditional =
+        client
+            .withHeader("If-Match", tag)
+            .withHeader("OC-Checksum", "SHA256:" + computeDigest("second"));
+    assertThat(conditional.send("PUT", getUrl("a.txt"), "second").getStatus()).isEqualTo(204);
+    conditional.send("PUT", getUrl("a.txt"), "second").assertProblem(412, "precondition_failed");
+    assertThat(transferEntry("MOVE", "a.txt", "A.txt")).isEqualTo(201);
+    assertThat(listNames(directory)).containsExactly("A.txt");
+  }
+
+  @Test
+  void readOnlyPasswordStillOnlyReads() {
+    putFile("a.txt", "content", "").requireJson();
+    TestClient reader =
+        laptop
+            .getAnonymousClient()
+            .withToken(Credential.deriveReader(laptop.server().getToken()).token())
+            .withHeader("Destination", getUrl("b.txt"));
+    for (String method : List.of("PUT", "POST", "MKCOL", "MOVE", "COPY", "DELETE")) {
+      reader.send(method, getUrl("a.txt"), "").assertProblem(405, "method_not_allowed");
+    }
+    assertThat(reader.send("OPTIONS", getUrl(""), "").getHeader("Allow")).doesNotContain("PUT");
+    assertThat(listNames(directory)).containsExactly("a.txt");
+  }
+
+  private String getUrl(String name) {
+    return "/dav" + directory + "/" + name;
+  }
+
+  private int transferEntry(String method, String source, String target) {
+    return client
+        .withHeader("Destination", laptop.server().getUrl() + getUrl(target))
+        .send(method, getUrl(source), "")
+        .getStatus();
+  }
+
+  private static TestClient.Reply changeVersion(
+      TestClient caller, String method, String suffix, JsonNode version) {
+    return caller.send(
+        method,
+        "/v1/versions%s?path=%s&version=%s"
+            .formatted(suffix, version.path("path").asText(), version.path("version").asText()),
+        "");
+  }
+
+  private void runRclone(String... arguments) throws Exception {
+    List<String> command =
+        new ArrayList<>(List.of("rclone", "--config=", "--retries=1", "--webdav-vendor=owncloud"));
+    command.add("--webdav-url=" + laptop.server().getUrl() + "/dav/");
+    command.add("--webdav-bearer-token=" + laptop.server().getToken());
+    command.addAll(List.of(arguments));
+    runProgram(Map.of(), command);
+  }
+
+  private String runProgram(Map<String, String> environment, List<String> command)
+      throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        new ProcessBuilder(command).directory(temporary.toFile()).redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}
