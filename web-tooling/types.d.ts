@@ -379,6 +379,8 @@ interface Lan {
     paired_at: string;
     folders: string[];
     read_only: boolean;
+    upload?: string | null;
+    quota_bytes?: number;
   }[];
   other_clients: Lan["clients"];
   unconfirmed_revocations: { name: string; devices: string[] }[];

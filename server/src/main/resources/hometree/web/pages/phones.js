@@ -1,6 +1,6 @@
 // Pairs phones with this device's LAN listener.
 import { sendJson } from "../core/api.js";
-import { formatAge, formatCount } from "../core/format.js";
+import { formatAge, formatBytes, formatCount } from "../core/format.js";
 import {
   createButton,
   createCheckboxField,
@@ -50,7 +50,8 @@ export function createPhonesSection(lan) {
 }
 
 /** @param {Lan["clients"][number]} client */
-function createClientRow({ name, device, paired_at: pairedAt, folders, read_only: isReadOnly }) {
+function createClientRow(client) {
+  const { name, device, paired_at: pairedAt, folders, read_only: isReadOnly } = client;
   const confirmRevoke = () =>
     confirmAction(
       `Unpair “${name}”?`,
@@ -69,6 +70,18 @@ function createClientRow({ name, device, paired_at: pairedAt, folders, read_only
         `Paired ${device ? `with ${device} ` : ""}${formatAge(pairedAt)} · ${isReadOnly ? "Reads" : "Reads and edits"} `,
         createUserText(folders.includes("/") ? "everything" : folders.join(", ") || "nothing"),
       ),
+      client.upload &&
+        createHint(
+          `Uploads up to ${formatBytes(client.quota_bytes ?? 0)} to `,
+          createUserText(client.upload),
+          " ",
+          !device &&
+            createButton(
+              "Withdraw",
+              () => sendJson("POST", "lan/clients", {}, { name, upload: "" }),
+              { variant: "quiet" },
+            ),
+        ),
     ),
     createIconButton("trash", `Unpair ${name}`, confirmRevoke),
   );
@@ -82,6 +95,11 @@ function openPairingDialog() {
     placeholder: "/Photos",
   });
   const readOnlyInput = createElement("input", { type: "checkbox" });
+  const uploadInput = createElement("input", {
+    id: "paired-upload",
+    placeholder: "/Devices/nas/family/Ana",
+  });
+  const quotaInput = createElement("input", { id: "paired-quota", placeholder: "250 GB" });
   async function pairClient() {
     const folders = foldersInput.value
       .split("\n")
@@ -91,6 +109,8 @@ function openPairingDialog() {
     const limits = {
       folders: folders.length > 0 ? folders : undefined,
       read_only: readOnlyInput.checked || undefined,
+      upload: uploadInput.value.trim() || undefined,
+      quota: quotaInput.value.trim() || undefined,
     };
     showPairing(await sendJson("POST", "lan/clients", {}, { name: input.value.trim(), ...limits }));
   }
@@ -108,6 +128,12 @@ function openPairingDialog() {
         readOnlyInput,
         "The phone cannot change tags, notes or folders.",
       ),
+      createField(
+        "May upload to",
+        uploadInput,
+        "A directory of a managed volume. Without one, a new phone cannot upload.",
+      ),
+      createField("Quota of that directory", quotaInput),
     ],
     submit: { label: "Show code", action: pairClient },
   });

@@ -15,6 +15,7 @@ import { confirmAction } from "../ui/dialog.js";
 import { createBox, createElement, createKeyedBox, createUserText } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
 import { showToast } from "../ui/toast.js";
+import { openVersionsDialog } from "../upload/versions-dialog.js";
 import { createSectionHeader } from "./report-page.js";
 import { resumeSharing } from "./sharing.js";
 import { openAddVolumeDialog, openVolumeSettings } from "./volume-dialogs.js";
@@ -80,6 +81,7 @@ function createVolumeRow(volume, isOwner) {
       volume.path && createSharingReport(volume),
       isOwner && createExcludedRows(volume),
     ),
+    isOwner && volume.managed && createButton("Versions", () => openVersionsDialog(treePath)),
     isOwner && state === "old_copy" && createButton("Accept", confirmAccept),
     volume.path && createIconButton("refresh", `Rescan ${name}`, rescanVolume),
     isOwner &&

@@ -8,6 +8,7 @@ import { PICTURES_RULE } from "../core/search-words.js";
 import { createIconButton } from "../ui/controls.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
+import { createUploadButton } from "../upload/upload-input.js";
 
 export function createHeader() {
   const summary = createElement("div");
@@ -23,6 +24,7 @@ export function createHeader() {
     { class: "app-header" },
     createIconButton("menu", "Menu", openMenu, { id: "menu-button" }),
     createSearchBox(),
+    createUploadButton(),
     summary,
   );
 }

@@ -1,0 +1,168 @@
+// Uploads picked files a few at a time, waits while the host is unreachable, and continues the
+// uploads of a page that has ended.
+import { apiEvents, hasErrorCode } from "../core/api.js";
+import { formatError } from "../core/format.js";
+import { mapConcurrently, sleep } from "../core/tasks.js";
+import { transferFile } from "./file-transfer.js";
+import { deleteItems, loadItems, saveItems } from "./queue-store.js";
+
+const PARALLEL_FILES = 3;
+const RETRY_MILLIS = 2000;
+const TRANSIENT_CODES = ["unreachable", "owner_unreachable", "replica_behind"];
+const UNREADABLE_MESSAGE = "pick it again, and it continues where it stopped";
+
+/** Dispatches `change` when `uploadState` has changed. */
+export const uploadEvents = new EventTarget();
+
+/** What has happened since the panel was last closed. */
+export const uploadState = createState();
+
+let lifetime = new AbortController();
+let lastBatch = Promise.resolve();
+
+function createState() {
+  return {
+    pendingCount: 0,
+    addedCount: 0,
+    knownCount: 0,
+    totalBytes: 0,
+    completedBytes: 0,
+    directory: "",
+    /** Why the uploads wait. */
+    waitReason: "",
+    failures: /** @type {{item: UploadItem, reason: string}[]} */ ([]),
+  };
+}
+
+/**
+ * @param {string} directory in the tree
+ * @param {{name: string, file: File}[]} files each name is relative to `directory`
+ */
+export function uploadFiles(directory, files) {
+  const batch = crypto.randomUUID();
+  const items = files.map(({ name, file }, index) => ({
+    key: `${batch} ${String(index).padStart(7, "0")}`,
+    batch,
+    directory,
+    name,
+    size: file.size,
+    modified: new Date(file.lastModified).toISOString(),
+    content: file,
+  }));
+  // A file that is picked again takes over from its failed attempt.
+  const getPath = (/** @type {UploadItem} */ item) => `${item.directory}/${item.name}`;
+  const paths = new Set(items.map(getPath));
+  const replaced = takeFailures((item) => paths.has(getPath(item)));
+  deleteItems(replaced);
+  startBatch(batch, async () => items, /* isNew= */ true);
+}
+
+/** Each batch has a lock, so its files continue here once the page that holds it has ended. */
+export async function resumeUploads() {
+  for (const batch of new Set((await loadItems()).map((item) => item.batch))) {
+    const loadBatch = async () => (await loadItems()).filter((item) => item.batch === batch);
+    startBatch(batch, loadBatch, /* isNew= */ false);
+  }
+}
+
+export function retryFailures() {
+  const items = takeFailures(() => true);
+  startBatch(crypto.randomUUID(), async () => items, /* isNew= */ false);
+}
+
+/** Abandons the unfinished and the failed uploads, and forgets the finished ones. */
+export function clearUploads() {
+  lifetime.abort();
+  lifetime = new AbortController();
+  deleteItems(takeFailures(() => true));
+  Object.assign(uploadState, createState());
+  notifyChange();
+}
+
+/** @param {(item: UploadItem) => boolean} isTaken */
+function takeFailures(isTaken) {
+  const items = uploadState.failures.map(({ item }) => item).filter(isTaken);
+  uploadState.failures = uploadState.failures.filter(({ item }) => !isTaken(item));
+  return items;
+}
+
+/**
+ * @param {string} batch
+ * @param {() => Promise<UploadItem[]>} loadBatch
+ * @param {boolean} isNew
+ */
+function startBatch(batch, loadBatch, isNew) {
+  navigator.locks.request(`upload ${batch}`, async () => {
+    const items = await loadBatch();
+    const { signal } = lifetime;
+    if (isNew) saveItems(items);
+    if (uploadState.pendingCount === 0) {
+      Object.assign(uploadState, createState(), { failures: uploadState.failures });
+    }
+    for (const { size, directory } of items) {
+      uploadState.pendingCount++;
+      uploadState.totalBytes += size;
+      uploadState.directory = directory;
+    }
+    notifyChange();
+    lastBatch = lastBatch.then(async () => {
+      await mapConcurrently(items, PARALLEL_FILES, (item) => uploadItem(item, signal));
+      if (signal.aborted) await deleteItems(items);
+      apiEvents.dispatchEvent(new Event("write"));
+    });
+    await lastBatch;
+  });
+}
+
+/**
+ * @param {UploadItem} item
+ * @param {AbortSignal} signal
+ */
+async function uploadItem(item, signal) {
+  let countedBytes = 0;
+  const reportProgress = (/** @type {number} */ byteCount) => {
+    if (signal.aborted) return;
+    uploadState.completedBytes += byteCount - countedBytes;
+    uploadState.waitReason = "";
+    countedBytes = byteCount;
+    notifyChange();
+  };
+  while (!signal.aborted) {
+    try {
+      if (!item.content) throw new DOMException("The file was not stored.", "NotFoundError");
+      const { status } = await transferFile(item, item.content, reportProgress, signal);
+      deleteItems([item]);
+      if (signal.aborted) return;
+      uploadState[status === "created" ? "addedCount" : "knownCount"]++;
+      break;
+    } catch (error) {
+      if (signal.aborted) return;
+      if (!isTransient(error)) {
+        const reason = error instanceof DOMException ? UNREADABLE_MESSAGE : formatError(error);
+        uploadState.failures.push({ item, reason });
+        break;
+      }
+      uploadState.waitReason =
+        error instanceof DOMException ? "The connection has stalled" : formatError(error);
+      notifyChange();
+      await sleep(RETRY_MILLIS);
+    }
+  }
+  if (signal.aborted) return;
+  uploadState.pendingCount--;
+  reportProgress(item.size);
+}
+
+/** @param {unknown} error */
+function isTransient(error) {
+  return (
+    TRANSIENT_CODES.some((code) => hasErrorCode(error, code)) ||
+    (error instanceof DOMException && error.name === "TimeoutError") ||
+    // The connection ended during a response.
+    error instanceof TypeError
+  );
+}
+
+function notifyChange() {
+  uploadEvents.dispatchEvent(new Event("change"));
+}
