@@ -146,9 +146,7 @@ final class AttachedVolumes implements VolumeManager {
     if (!awaitCommand(scanner, scanner.recordPaths(paths))) {
       throw new HometreeException(
           scanner.getState() == State.FAILED ? STORAGE_FAILURE : ErrorCode.OWNER_UNREACHABLE,
-          "the host cannot record the change: "
-              + Objects.requireNonNullElse(
-                  scanner.getMessage(), "its scan was interrupted; try again"));
+          "the host cannot record the change now; try again, or see \"hometree status\" there");
     }
   }
 

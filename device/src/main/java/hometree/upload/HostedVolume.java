@@ -63,7 +63,8 @@ final class HostedVolume {
     };
   }
 
-  void expireTransfers() {
+  void expireState() {
+    versions.clearUsage();
     receiver.expireTransfers();
   }
 

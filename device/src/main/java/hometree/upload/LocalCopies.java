@@ -1,8 +1,8 @@
 package hometree.upload;
 
 import hometree.model.Revision;
-import hometree.scan.LocalFiles;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.read.LocalFiles;
 import java.nio.ByteBuffer;
 
 /** Copies a listed file of the host into its staging directory. */

@@ -17,7 +17,7 @@ import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
 import hometree.scan.VolumeManager;
-import hometree.tree.Tree;
+import hometree.tree.service.Tree;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -67,7 +67,7 @@ public final class UploadService implements AutoCloseable {
         scheduler.createJob(
             "discarding interrupted uploads",
             WorkClass.BLOCKING,
-            () -> hostedVolumes.values().forEach(HostedVolume::expireTransfers));
+            () -> hostedVolumes.values().forEach(HostedVolume::expireState));
     expiry.repeatEvery(EXPIRY_INTERVAL);
   }
 

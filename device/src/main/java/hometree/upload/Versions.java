@@ -62,6 +62,11 @@ final class Versions {
     usageByDirectory.keySet().removeIf(cached -> UploadPaths.isAtOrBelow(cached, path));
   }
 
+  /** Forgets the cached usage, since another host of the drive or a person may have changed it. */
+  synchronized void clearUsage() {
+    usageByDirectory.clear();
+  }
+
   /** Returns what the versions of the entries below {@code directory} count towards a quota. */
   synchronized long getUsage(VolumePath directory) {
     return usageByDirectory.computeIfAbsent(

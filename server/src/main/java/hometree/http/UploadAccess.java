@@ -12,14 +12,18 @@ import hometree.scan.record.Records;
 import hometree.scan.volume.ManagedFlag;
 import hometree.tree.Entry;
 import hometree.tree.TreeReader;
+import hometree.tree.name.EntryNames;
 import hometree.tree.name.TreePaths;
 import hometree.upload.Operation;
+import hometree.upload.Outcome;
 import hometree.upload.Reply;
 import hometree.upload.Uploader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,7 @@ public final class UploadAccess {
   private final Node node;
   private final TreeReader view;
   private final @Nullable UploadGrant grant;
+  private final Map<String, Target> parentTargets = new HashMap<>();
 
   public UploadAccess(Node node, Exchange exchange) {
     this.node = node;
@@ -81,6 +86,18 @@ public final class UploadAccess {
       throw new HometreeException(ErrorCode.FORBIDDEN, describeRefusal(treePath));
     }
     return target;
+  }
+
+  /**
+   * Returns the target of a file to be added at {@code relativePath} below {@code directory}. Its
+   * existing parents keep their spelling, and its own name stays as given.
+   */
+  public Target resolveNewFile(String directory, String relativePath) {
+    int separator = relativePath.lastIndexOf('/');
+    return parentTargets
+        .computeIfAbsent(
+            directory + "/" + relativePath.substring(0, separator + 1), this::resolveTarget)
+        .resolve(relativePath.substring(separator + 1));
   }
 
   /** As {@link #resolveTarget}, but returns null instead of refusing. */
@@ -137,6 +154,18 @@ public final class UploadAccess {
     String root =
         Objects.requireNonNull(view.resolveId(target.uploader().volume().toString()).path());
     return path.isRoot() ? root : root + "/" + path;
+  }
+
+  /** Returns the path under which the tree lists the stored file of {@code outcome}. */
+  public String formatListedPath(Target target, Outcome outcome) {
+    // The tree adds a suffix to a name that already looks like one of its suffixed names.
+    Entry listed =
+        EntryNames.requiresSuffix(outcome.path().getName().toString())
+            ? node.getTree().getView().findById(outcome.id())
+            : null;
+    return listed == null
+        ? formatPath(target, outcome.path())
+        : Objects.requireNonNull(listed.path());
   }
 
   public Reply execute(Target target, Operation operation) throws IOException {

@@ -107,7 +107,7 @@ public final class WebDavWriteEndpoints implements Endpoints {
       Operation write =
           new Operation.Write(file, OnConflict.ADD_SUFFIX, Operation.Write.WHOLE_FILE, Id.NONE);
       Outcome outcome = access.execute(target, write, parts).outcomes().getFirst();
-      paths.add(access.formatPath(target, outcome.path()));
+      paths.add(access.formatListedPath(target, outcome));
     }
     if (paths.isEmpty()) {
       throw new HometreeException(

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.api.TestClient;
+import hometree.model.Id;
 import hometree.scan.MediaSamples;
+import hometree.tree.name.EntryNames;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -79,6 +81,19 @@ class UploadApiTest extends UploadFixture {
     assertThat(listNames(directory))
         .map(name -> name.toLowerCase(Locale.ROOT))
         .containsExactlyInAnyOrder("a.txt", "a (2).txt", "a (3).txt");
+  }
+
+  @Test
+  void acknowledgedPathResolvesWhateverTheSpellingOfItsNames() {
+    putFile("Trip/a.txt", "first", "").requireJson();
+    String path =
+        putFile("TRIP/" + EntryNames.appendSuffix("a.txt", new Id(7, 7)), "second", "")
+            .requireJson()
+            .path("path")
+            .asText();
+
+    assertThat(listNames(directory)).containsExactly("Trip");
+    assertThat(client.get("/v1/content?path=" + path).getText()).isEqualTo("second");
   }
 
   @Test

@@ -73,14 +73,15 @@ public final class UploadEndpoints implements Endpoints {
   private void answerOffer(Exchange exchange) throws IOException {
     JsonObject body = exchange.readJson("files", "skip_known_media");
     UploadAccess access = new UploadAccess(node, exchange);
-    Target directory = access.resolveTarget(exchange.getQuery().requireString("directory"));
+    String directoryPath = exchange.getQuery().requireString("directory");
+    Target directory = access.resolveTarget(directoryPath);
     List<FileOffer> files = new ArrayList<>();
     for (JsonObject file : body.requireObjects("files", Operation.Offer.MAX_FILES)) {
       file.restrictTo("name", "size", "modified", "sha256");
       String name = file.requireString("name");
       Target target;
       try {
-        target = directory.resolve(name);
+        target = access.resolveNewFile(directoryPath, name);
       } catch (HometreeException invalidName) {
         // The host answers that it lacks this one, and the file's own request gets the reason.
         target = new Target(directory.uploader(), directory.uploader().directory());
@@ -109,7 +110,7 @@ public final class UploadEndpoints implements Endpoints {
     Query query = exchange.getQuery();
     UploadAccess access = new UploadAccess(node, exchange);
     Target target =
-        access.resolveTarget(query.requireString("directory")).resolve(query.requireString("name"));
+        access.resolveNewFile(query.requireString("directory"), query.requireString("name"));
     long offset = query.getLong("offset", 0, FileOffer.MAX_SIZE, Operation.Write.WHOLE_FILE);
     if (offset != Operation.Write.WHOLE_FILE) {
       query.requireString("size");
@@ -132,7 +133,7 @@ public final class UploadEndpoints implements Endpoints {
     if (outcome.status() == Outcome.Status.INCOMPLETE) {
       json.writeNumberField("offset", outcome.byteCount());
     } else if (outcome.status() != Outcome.Status.DIGEST_NEEDED) {
-      json.writeStringField("path", access.formatPath(target, outcome.path()));
+      json.writeStringField("path", access.formatListedPath(target, outcome));
       Json.writeText(json, "id", outcome.id());
       json.writeNumberField("size", outcome.byteCount());
       json.writeStringField("sha256", outcome.sha256());
