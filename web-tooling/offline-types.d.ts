@@ -86,6 +86,7 @@ interface WorkerScope {
 
 interface WorkerEvent {
   request: Request;
+  addRoutes?(routes: object[]): Promise<void>;
   waitUntil(promise: Promise<unknown>): void;
   respondWith(response: Promise<Response>): void;
 }

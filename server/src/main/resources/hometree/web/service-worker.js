@@ -8,11 +8,24 @@ import { upgradeStoredTree } from "./offline/tree-upgrade.js";
 /** The device fills this in. */
 const RELEASE = { version: "", files: [""] };
 
+const START_FILES = ["", "main.js", "main.css", "icon.svg", "manifest.webmanifest"];
+const NETWORK_OPERATIONS = [
+  "status",
+  "events",
+  "list",
+  "search",
+  "stat",
+  "conflicts",
+  "missing",
+  "lan/members",
+  "offline/*",
+];
+
 const worker = /** @type {WorkerScope} */ (/** @type {unknown} */ (self));
 const { scope } = worker.registration;
 const cacheName = `${scope} ${RELEASE.version}`;
 
-worker.addEventListener("install", (event) => event.waitUntil(installRelease()));
+worker.addEventListener("install", (event) => event.waitUntil(installRelease(event)));
 worker.addEventListener("activate", (event) => event.waitUntil(activateRelease()));
 worker.addEventListener("fetch", (event) => {
   const { origin, pathname, search, searchParams } = new URL(event.request.url);
@@ -31,8 +44,28 @@ worker.addEventListener("fetch", (event) => {
   else if (url) event.respondWith(send());
 });
 
-async function installRelease() {
-  await (await caches.open(cacheName)).addAll(RELEASE.files);
+/** @param {WorkerEvent} event */
+async function installRelease(event) {
+  // Where the browser has static routes, these requests neither start this worker nor wait for it.
+  /** @type {(names: string[], source: unknown) => object[]} */
+  const createRoutes = (names, source) =>
+    names.map((name) => ({
+      condition: {
+        urlPattern: {
+          pathname: new URL(scope).pathname + name,
+          search: source === "network" ? "*" : "",
+        },
+      },
+      source,
+    }));
+  await event.addRoutes?.([
+    ...createRoutes(START_FILES, { cacheName }),
+    ...createRoutes(
+      NETWORK_OPERATIONS.map((name) => `v1/${name}`),
+      "network",
+    ),
+  ]);
+  await (await caches.open(cacheName)).addAll(["./", ...RELEASE.files]);
   await upgradeStoredTree();
   await worker.skipWaiting();
 }

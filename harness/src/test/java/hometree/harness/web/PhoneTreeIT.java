@@ -167,6 +167,36 @@ class PhoneTreeIT extends PairedPhoneFixture {
   }
 
   @Test
+  void packedValuesSurviveCompactionAndReportDamage() {
+    reloadOffline();
+    Object results =
+        runScript(
+            """
+            const packs = await import(new URL("offline/value-packs.js", location));
+            const keys = Array.from({ length: 12 }, (_, index) => `test${index} name${index % 3}`);
+            const values = keys.map((key, index) => [key, new Uint8Array(100_000).fill(index)]);
+            const describeValues = async (indexes) =>
+              (await packs.readStoredValues(indexes.map((index) => keys[index])))
+                .map((value) => (value ? new Uint8Array(value).at(-1) : "missing"))
+                .join();
+            const listSizes = async () => (await packs.readPacks()).map((pack) => pack.byteCount).join();
+            await packs.writeValues(new Map(values), () => null);
+            const results = [await listSizes(), await describeValues([11, 0, 3, 4])];
+            await packs.compactPacks((key) => keys.indexOf(key) > 3, 0.5);
+            results.push(await listSizes());
+            await packs.compactPacks((key) => keys.indexOf(key) > 7, 0.5);
+            results.push(await listSizes(), await describeValues([0, 8, 11]));
+            await database.runTransaction("chunks", "readwrite", (store) => packs.deleteValue(store, keys[8]));
+            results.push(Object.keys((await packs.readPacks())[0].ranges).length + " values");
+            await database.deleteValues("chunks", [["pack", (await packs.readPacks())[0].id]]);
+            return [...results, await describeValues([9])];
+            """);
+    assertThat(results)
+        .isEqualTo(
+            List.of("1200000", "11,0,3,4", "1200000", "400000", "missing,8,11", "3 values", "missing"));
+  }
+
+  @Test
   void offlineSearchOmitsHiddenEntriesAndUsesDisplayNames() throws IOException {
     for (String name : List.of("old ticket.txt", "private/gift ticket.txt", "scan.txt")) {
       writeFile(name, name);

@@ -142,7 +142,7 @@ export async function sendToDevice(
   // Tokens are opaque and responses overtake each other. A read's token is known to cover the stored
   // one only if that was sent; a write's token is the only one known to cover the write.
   const token = response.headers.get(SESSION_HEADER);
-  if (token && (!isRead || sentToken === getSessionToken())) {
+  if (token && token !== getSessionToken() && (!isRead || sentToken === getSessionToken())) {
     tokenStorage.setItem(SESSION_STORAGE_KEY, token);
   }
   if (!response.ok) {

@@ -15,6 +15,7 @@ import {
 } from "../ui/controls.js";
 import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
 import { createThumbnail } from "../ui/thumbnails.js";
+import { deferWhileHidden } from "../ui/visibility.js";
 import { createAttributeEditor } from "./attribute-editor.js";
 import { createCopiesSection } from "./copies.js";
 import { createEntryActions } from "./entry-actions.js";
@@ -219,6 +220,7 @@ function showEntry(container, target, source, signal) {
     }
   });
 
-  subscribe("change", loadDetails, signal);
-  loadDetails();
+  const requestDetails = deferWhileHidden(container, loadDetails, signal);
+  subscribe("change", requestDetails, signal);
+  requestDetails();
 }

@@ -62,10 +62,11 @@ export function startOfflineSupport() {
   subscribe("connection", () => liveState.errorCode || updateServiceWorker().catch(() => null));
   restoreOutbox().catch(() => null); // The next write of the outbox tries again.
   scheduleTask("state", refreshState);
-  scheduleTask(
-    "edits",
-    async () => liveState.errorCode || deliverEdits().then(releaseSecuredEdits),
-  );
+  scheduleTask("edits", async () => {
+    if (liveState.errorCode || (await readEdits()).length === 0) return;
+    await deliverEdits();
+    await releaseSecuredEdits();
+  });
   subscribe("records", () => changeCount++);
   subscribe("records", scheduleTask("tree", updateTree));
   subscribe("change", scheduleTask("pins", updatePins));

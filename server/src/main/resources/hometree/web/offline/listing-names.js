@@ -11,12 +11,12 @@ import {
   parseSuffix,
   requiresSuffix,
 } from "./name-suffix.js";
-import { countBelow, createRowSet, hasRow } from "./sorted-arrays.js";
+import { createRowSet, hasRow } from "./sorted-arrays.js";
+import { createHashFilter } from "./stored-block.js";
 
 const PHOTO_EXTENSIONS = [".heic", ".heif", ".jpg", ".jpeg"];
 const VIDEO_EXTENSIONS = [".mov", ".mp4"];
 const PAIRABLE_EXTENSIONS = [...PHOTO_EXTENSIONS, ...VIDEO_EXTENSIONS];
-const FILTER_MASK = 0xffff;
 
 /** @typedef {{row: number, id: string, clashes: boolean, directories: string[]}} PairMember */
 /** @typedef {{photo: PairMember, video: PairMember}} LivePhoto */
@@ -156,23 +156,14 @@ export class ListingNames {
     const hashesByName = new Map(names.map((name) => [name, hashName(name)]));
     /** @type {Map<number | undefined, number[]>} */
     const rowsByHash = new Map();
-    const filter = new Uint8Array(FILTER_MASK + 1);
-    for (const hash of hashesByName.values()) {
-      rowsByHash.set(hash, []);
-      filter[hash & FILTER_MASK] = 1;
-    }
+    for (const hash of hashesByName.values()) rowsByHash.set(hash, []);
+    const filter = createHashFilter([...hashesByName.values()]);
     await tree.mapBlocks(
-      async (block, { firstRow, endRow }) => {
-        const blockRows = rows.subarray(countBelow(rows, firstRow), countBelow(rows, endRow));
-        const hashes = new Float64Array(blockRows.length);
-        await block.readKeys("hash", blockRows, firstRow, hashes);
-        for (let index = 0; index < hashes.length; index++) {
-          const hash = hashes[index] ?? 0;
-          const row = blockRows[index] ?? 0;
-          if (filter[hash & FILTER_MASK] && !this.#displayNames.has(row))
-            rowsByHash.get(hash)?.push(row);
-        }
-      },
+      (block, { firstRow }) =>
+        block.forEachHashMatch(filter, (rank, hash) => {
+          const [row, matches] = [firstRow + rank, rowsByHash.get(hash)];
+          if (matches && hasRow(rows, row) && !this.#displayNames.has(row)) matches.push(row);
+        }),
       names.length > 0 ? rows : rows.subarray(0, 0),
     );
     for (const [row, { name }] of this.#displayNames) rowsByHash.get(hashName(name))?.push(row);

@@ -62,7 +62,18 @@ export function changeMembers(rows, membershipByRow) {
  * @returns {[Uint32Array, Uint32Array]}
  */
 export function partitionRows(rows, others) {
-  const [smaller, larger] = rows.length < others.length ? [rows, others] : [others, rows];
-  const common = smaller.filter((row) => hasRow(larger, row));
-  return [common, changeMembers(rows, new Map(Array.from(common, (row) => [row, false])))];
+  const common = [];
+  for (let index = 0, otherIndex = 0; index < rows.length && otherIndex < others.length;) {
+    const difference = (rows[index] ?? 0) - (others[otherIndex] ?? 0);
+    if (difference === 0) common.push(rows[index] ?? 0);
+    if (difference <= 0) index++;
+    if (difference >= 0) otherIndex++;
+  }
+  if (common.length === 0) return [new Uint32Array(0), rows];
+  const rest = new Uint32Array(rows.length - common.length);
+  for (let index = 0, commonIndex = 0; index < rows.length; index++) {
+    if (commonIndex < common.length && rows[index] === common[commonIndex]) commonIndex++;
+    else rest[index - commonIndex] = rows[index] ?? 0;
+  }
+  return [new Uint32Array(common), rest];
 }

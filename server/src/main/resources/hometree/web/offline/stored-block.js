@@ -6,6 +6,8 @@ import { openNames, openNumbers, seekRows } from "./row-segment.js";
 import { viewSection } from "./stored-value.js";
 
 const MAX_SHORT_SLOTS = 0x10000;
+const FILTER_SHIFT = 13;
+const FILTER_WORDS = 2 ** (32 - FILTER_SHIFT) / 32;
 
 /**
  * Returns the type of the slots of a part.
@@ -13,6 +15,34 @@ const MAX_SHORT_SLOTS = 0x10000;
  */
 export function selectSlotType(slotCount) {
   return slotCount <= MAX_SHORT_SLOTS ? Uint16Array : Uint32Array;
+}
+
+/**
+ * Returns a bit set of the bits that `scanHashes` takes from each of `hashes`.
+ * @param {number[]} hashes
+ */
+export function createHashFilter(hashes) {
+  const filter = new Int32Array(FILTER_WORDS);
+  const words = new Int32Array(new Float64Array(hashes).buffer);
+  for (let index = 0; index < words.length; index += 2) {
+    const bits = (words[index] ?? 0) >>> FILTER_SHIFT;
+    filter[bits >>> 5] = (filter[bits >>> 5] ?? 0) | (1 << bits);
+  }
+  return filter;
+}
+
+/**
+ * Returns the indexes of the hashes that `filter` may have.
+ * @param {Int32Array} words two for each hash
+ * @param {Int32Array} filter
+ */
+function scanHashes(words, filter) {
+  const indexes = [];
+  for (let index = 0; index < words.length; index += 2) {
+    const bits = (words[index] ?? 0) >>> FILTER_SHIFT;
+    if ((filter[bits >>> 5] ?? 0) & (1 << bits)) indexes.push(index / 2);
+  }
+  return indexes;
 }
 
 export class StoredBlock {
@@ -56,13 +86,13 @@ export class StoredBlock {
 
   /**
    * Writes the key `name` of each of `rows` to `target`.
-   * @param {string} name `hash`, `name0`, or a key of `RowCursor.readKeys`
+   * @param {string} name `name0`, or a key of `RowCursor.readKeys`
    * @param {Uint32Array} rows
    * @param {number} firstRow the row of rank 0
    * @param {Float64Array} target
    */
   async readKeys(name, rows, firstRow, target) {
-    const isStored = name === "hash" || name === "name0";
+    const isStored = name === "name0";
     const values = await Promise.all(
       this.segments.map((each) => this.#cache.loadValue(each, isStored ? name : "numbers")),
     );
@@ -71,6 +101,24 @@ export class StoredBlock {
         ? viewSection(value, 0, Float64Array)
         : openNumbers(value).readKeys(name, this.segments[segmentIndex]?.rowCount ?? 0);
       copyKeys(keys, this.#slots, this.firstSlots[segmentIndex] ?? 0, rows, firstRow, target);
+    });
+  }
+
+  /**
+   * Visits at least the entries whose names have one of the hashes of `filter`.
+   * @param {Int32Array} filter a result of `createHashFilter`
+   * @param {(rank: number, hash: number) => unknown} visitEntry
+   */
+  async forEachHashMatch(filter, visitEntry) {
+    const values = await Promise.all(
+      this.segments.map((each) => this.#cache.loadValue(each, "hash")),
+    );
+    values.forEach((value, segmentIndex) => {
+      const hashes = viewSection(value, 0, Float64Array);
+      for (const index of scanHashes(viewSection(value, 0, Int32Array), filter)) {
+        const rank = this.findRank(segmentIndex, index);
+        if (rank >= 0) visitEntry(rank, hashes[index] ?? 0);
+      }
     });
   }
 

@@ -1,15 +1,25 @@
 // Keeps the tree in IndexedDB. The object store "chunks" has the values of all parts and the inventory
 // of the running sync; the manifest in "state" is the inventory of the last complete one.
-import { readKeys, readValues, runTransaction } from "./database.js";
+import { deleteValues, readKeys, readValues, runTransaction } from "./database.js";
 import { FORMAT, listStoredParts } from "./tree-delta.js";
 import { ValueCache } from "./value-cache.js";
+import {
+  compactPacks,
+  deleteValue,
+  readPacks,
+  readStoredValues,
+  writeValues,
+} from "./value-packs.js";
 
 export const MANIFEST_KEY = "tree";
 const INVENTORY_KEY = "inventory";
 /** Present from a check of the inventory until a read finds damage. */
 const VERIFIED_KEY = "verified";
 
-/** @type {{keys: string[], requests: Promise<IDBRequest[]>} | null} */
+/** An entry that has left a limited phone's folders must not stay in a pack, so there it is 0. */
+const MAX_UNUSED_FRACTION = 0.5;
+
+/** @type {{keys: string[], values: Promise<unknown[]>} | null} */
 let pendingReads = null;
 
 /** @type {TreeStore} */
@@ -18,19 +28,15 @@ const store = {
   async readValue(key) {
     pendingReads ??= startReads();
     const index = pendingReads.keys.push(key) - 1;
-    const request = (await pendingReads.requests)[index];
-    return request?.error ? undefined : request?.result;
+    return (await pendingReads.values)[index];
   },
   async writeValues(values, inventory) {
     const text = JSON.stringify(inventory);
-    await runTransaction("chunks", "readwrite", (chunks) => {
-      values.forEach((value, key) => chunks.put(value.buffer, key));
-      chunks.put(text, INVENTORY_KEY);
-    });
+    await writeValues(values, (chunks) => chunks.put(text, INVENTORY_KEY));
   },
   async reportDamage(key) {
     await runTransaction("chunks", "readwrite", (chunks) => [
-      chunks.delete(key),
+      deleteValue(chunks, key),
       chunks.delete(VERIFIED_KEY),
     ]);
   },
@@ -40,22 +46,15 @@ export const valueCache = new ValueCache(store);
 
 function startReads() {
   const keys = /** @type {string[]} */ ([]);
-  const requests = new Promise((resolve) => {
+  const values = new Promise((resolve) => {
     const { port1, port2 } = new MessageChannel();
     port1.onmessage = () => resolve(port1.close());
     port2.postMessage(null);
   }).then(() => {
     pendingReads = null;
-    return runTransaction("chunks", "readonly", (chunks) =>
-      keys.map((key) => {
-        const request = chunks.get(key);
-        // A large value has a file of its own, whose loss must not fail the other reads.
-        request.onerror = (event) => event.preventDefault();
-        return request;
-      }),
-    );
+    return readStoredValues(keys);
   });
-  return { keys, requests };
+  return { keys, values };
 }
 
 /** Resolves to false after a read has found damage, or the browser has emptied the store. */
@@ -87,10 +86,12 @@ export async function readManifest(key = MANIFEST_KEY) {
  */
 export async function verifyInventory(inventory, retained) {
   // The deletions come first, because a full store refuses any other write.
-  if (retained) await deleteUnusedParts([...(await countValues()).keys()], ...retained);
+  if (retained)
+    await deleteUnusedParts([...countValues(await readKeys("chunks")).keys()], ...retained);
   // Damage that a read finds from now on removes the key again.
   await runTransaction("chunks", "readwrite", (chunks) => chunks.put("", VERIFIED_KEY));
-  const countsById = await countValues();
+  const packedKeys = (await readPacks()).flatMap(({ ranges }) => Object.keys(ranges));
+  const countsById = countValues([...(await readKeys("chunks")), ...packedKeys]);
   for (const [key, part] of Object.entries(inventory.parts)) {
     if (
       [part, ...(part.segments ?? [])].some(
@@ -101,10 +102,11 @@ export async function verifyInventory(inventory, retained) {
   }
 }
 
-async function countValues() {
+/** @param {Iterable<string>} keys */
+function countValues(keys) {
   /** @type {Map<string, number>} */
   const countsById = new Map();
-  for (const key of await readKeys("chunks")) {
+  for (const key of keys) {
     const [id = ""] = key.split(" ", 1);
     if (id !== INVENTORY_KEY && id !== VERIFIED_KEY)
       countsById.set(id, (countsById.get(id) ?? 0) + 1);
@@ -113,17 +115,19 @@ async function countValues() {
 }
 
 /**
- * Deletes the values of those of the parts `ids` that none of `inventories` has.
+ * Deletes the values of those of the parts `ids`, and of the packs, that none of `inventories` has.
  * @param {string[]} ids
  * @param {Inventory[]} inventories
  */
 export async function deleteUnusedParts(ids, ...inventories) {
   const usedIds = new Set(inventories.flatMap(listStoredParts).map(({ id }) => id));
   const unusedIds = new Set(ids.filter((id) => !usedIds.has(id)));
-  if (unusedIds.size === 0) return;
-  await runTransaction("chunks", "readwrite", (chunks) =>
-    unusedIds.forEach((id) => chunks.delete(IDBKeyRange.bound(id, `${id}!`))),
-  );
+  const isUsed = (/** @type {string} */ key) => usedIds.has(key.slice(0, key.indexOf(" ")));
+  const keys = unusedIds.size > 0 ? [...(await readKeys("chunks"))] : [];
+  const unusedKeys = keys.filter((key) => unusedIds.has(key.slice(0, key.indexOf(" "))));
+  if (unusedKeys.length > 0) await deleteValues("chunks", unusedKeys);
+  const isScoped = inventories.some((inventory) => "isScoped" in inventory && inventory.isScoped);
+  await compactPacks(isUsed, isScoped ? 0 : MAX_UNUSED_FRACTION);
 }
 
 /** @param {unknown} error */

@@ -124,6 +124,7 @@ async function replaceSnapshot(previous) {
     store.put(JSON.stringify(manifest), MANIFEST_KEY);
     store.put(manifest.syncMillis, "sync-millis");
   });
+  cached = { syncMillis: manifest.syncMillis, manifest: Promise.resolve(manifest) };
   notifyChange();
   await navigator.locks.request(SNAPSHOT_LOCK, async () => {
     await releaseEdits(await listReleasableEdits(manifest));

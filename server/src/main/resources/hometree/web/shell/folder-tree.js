@@ -6,6 +6,7 @@ import { buildPathLink, getListedPath } from "../core/router.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { createElement, createUserText, updateChildren } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
+import { deferWhileHidden } from "../ui/visibility.js";
 
 const MAX_ENTRIES_PER_NODE = 500;
 const MIN_RELOAD_INTERVAL_MILLIS = 2000;
@@ -141,11 +142,12 @@ export function createFolderTree() {
     else if (path) items.find((item) => item.dataset.path === getParentPath(path))?.focus();
   }
 
+  const reloadTree = () => loadVisibleNodes("/");
   subscribe(
     "change",
-    coalesceCalls(() => loadVisibleNodes("/"), MIN_RELOAD_INTERVAL_MILLIS),
+    deferWhileHidden(element, coalesceCalls(reloadTree, MIN_RELOAD_INTERVAL_MILLIS)),
   );
-  apiEvents.addEventListener("write", () => loadVisibleNodes("/"));
+  apiEvents.addEventListener("write", deferWhileHidden(element, reloadTree));
   addEventListener("hashchange", revealListedPath);
   revealListedPath();
   return element;

@@ -9,6 +9,7 @@ import { openRuleEditor } from "../folders/rule-editor.js";
 import { createBadge, createIconButton } from "../ui/controls.js";
 import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
+import { deferWhileHidden } from "../ui/visibility.js";
 import { createFolderTree } from "./folder-tree.js";
 
 /** @type {[page: string, icon: IconName, label: string][]} */
@@ -72,7 +73,7 @@ export function createSidebar() {
     await sleep((performance.now() - startMillis) / COUNT_DUTY_CYCLE);
   }, MIN_COUNT_INTERVAL_MILLIS);
 
-  subscribe("records", loadOpenCounts);
+  subscribe("records", deferWhileHidden(links, loadOpenCounts));
   subscribe("connection", renderLinks);
   subscribe("status", () => {
     const { status } = liveState;
