@@ -23,6 +23,7 @@ import {
   acceptOlderTree,
   isSessionLost,
   loadManifest,
+  peekManifest,
   releaseSecuredEdits,
   syncTree,
 } from "./tree-sync.js";
@@ -45,7 +46,7 @@ let changeCount = 0;
 let syncedChangeCount = -1;
 /** Counts the reconnections and the returns to the page, before which changes went unnoticed. */
 let resumeCount = 0;
-let lastPinSync = { key: "", millis: 0 };
+let lastPinSync = { key: "", millis: 0, pinCount: -1 };
 
 /** Returns whether the stored tree has all that the selected member has reported. */
 export function isTreeCurrent() {
@@ -117,12 +118,14 @@ async function updateTree() {
   if (!status || errorCode) return;
   const startCount = changeCount;
   // A repeated delivery changes no token, but only a sync removes its edit from the queue.
-  const manifest = await loadManifest();
+  const manifest = await peekManifest();
   const isCurrent =
+    pinState.isTreeCurrent &&
+    syncedChangeCount === startCount &&
     manifest?.sessionToken === getSessionToken() &&
     (await isStoreVerified()) &&
     selectLaterEdits(await listDeliveredEdits(), manifest).length === 0;
-  if (isCurrent && pinState.isTreeCurrent && syncedChangeCount === startCount) return;
+  if (isCurrent) return;
   const startResumeCount = resumeCount;
   try {
     await syncTree();
@@ -131,13 +134,13 @@ async function updateTree() {
     await acceptOlderTree();
     phoneState.hasLostChanges = true;
   }
-  phoneState.manifest = await loadManifest();
+  phoneState.manifest = await peekManifest();
   syncedChangeCount = startCount;
   pinState.isTreeCurrent = resumeCount === startResumeCount;
 }
 
 async function updatePins() {
-  const manifest = await loadManifest();
+  const manifest = await peekManifest();
   if (!manifest) return;
   const isOnline = liveState.status !== null && !liveState.errorCode;
   const pins = await readValues("pins");
@@ -145,7 +148,9 @@ async function updatePins() {
   const key = JSON.stringify([manifest.syncMillis, isOnline, targets]);
   const isRetryDue = isOnline && performance.now() - lastPinSync.millis > PIN_RETRY_DELAY_MILLIS;
   const isDue = pins.some((pin) => (isRetryDue ? !pin.ready : !pin.syncMillis && !pin.problem));
-  if (key === lastPinSync.key && !isDue) return;
+  // Without a pin, one plan has deleted all files.
+  const isIdle = pins.length === 0 && lastPinSync.pinCount === 0;
+  if ((key === lastPinSync.key && !isDue) || isIdle) return;
   await syncPins(isOnline);
-  lastPinSync = { key, millis: performance.now() };
+  lastPinSync = { key, millis: performance.now(), pinCount: pins.length };
 }

@@ -1,6 +1,6 @@
-// The names of one segment as a single string, which a regular expression searches in native code.
+// Names of one segment as a single string, which a regular expression searches in native code.
 import { decodeText } from "./byte-reader.js";
-import { openNames } from "./row-segment.js";
+import { openNames, seekRows } from "./row-segment.js";
 
 /** Zeros end each name, up to the start of the next word. */
 let buffer = new Int32Array(1 << 16);
@@ -15,14 +15,13 @@ export class NameText {
 
   /**
    * @param {StoredValue} value `names`
-   * @param {number} rowCount
+   * @param {number[]} rowIndexes ascending; the other indexes of this class refer to this array
    */
-  constructor(value, rowCount) {
+  constructor(value, rowIndexes) {
     const cursor = openNames(value);
-    const [starts, ends] = [new Uint32Array(rowCount), new Uint32Array(rowCount)];
+    const [starts, ends] = [new Uint32Array(rowIndexes.length), new Uint32Array(rowIndexes.length)];
     let wordCount = 1;
-    for (let index = 0; index < rowCount; index++) {
-      cursor.readNext();
+    seekRows(value, cursor, rowIndexes, (index) => {
       if (wordCount + cursor.length >= buffer.length) {
         const previous = buffer;
         (buffer = new Int32Array(2 * (wordCount + cursor.length))).set(previous);
@@ -32,7 +31,7 @@ export class NameText {
       starts[index] = 4 * wordCount;
       ends[index] = 4 * wordCount + (count < 0 ? -1 : cursor.length);
       wordCount += Math.max(0, count);
-    }
+    });
     this.#starts = starts;
     this.#text = decodeText(new Uint8Array(buffer.buffer, 0, 4 * wordCount));
     this.#ends = ends;

@@ -1,10 +1,11 @@
 // A segment is an immutable list of rows in ascending order of ID. Its values `numbers` and `names`
-// are the device's columns, with the offset of each page. `ids`, `parents`, `hash` and `name0` are
-// derived from them, for the scans that would otherwise decode everything.
+// are the device's columns, with the offset of each page. `ids`, `parents`, `hash`, `name0` and
+// `trigrams` are derived from them, for the scans that would otherwise decode everything.
 /** @import { NameKeys } from "./name-keys.js" */
 import { ByteReader } from "./byte-reader.js";
 import { NAME_COLUMN_COUNT, NameCursor } from "./name-cursor.js";
 import { hashString } from "./name-keys.js";
+import { addTrigrams, createTrigramFilters } from "./name-trigrams.js";
 import { ParentRunBuilder } from "./parent-runs.js";
 import { NUMBER_COLUMN_COUNT, PAGE_ROWS, RowCursor } from "./row-cursor.js";
 import { SegmentIdBuilder } from "./segment-ids.js";
@@ -37,6 +38,7 @@ export function decodeSegment(reader, nameKeys) {
     parents: rows.parents.buildSections(rowCount),
     hash: [keys.hashes],
     name0: [keys.firstWords],
+    trigrams: [keys.trigrams],
   };
   const entries = Object.entries(sectionsByName);
   return { rowCount, values: new Map(entries.map(([name, each]) => [name, packSections(each)])) };
@@ -122,6 +124,7 @@ function scanNumbers(cursor, rowCount) {
  */
 function scanNames(cursor, rowCount, nameKeys) {
   const [hashes, firstWords] = [new Float64Array(rowCount), new Float64Array(rowCount)];
+  const trigrams = createTrigramFilters(rowCount);
   const pageOffsets = [];
   for (let index = 0; index < rowCount; index++) {
     if (index % PAGE_ROWS === 0) pageOffsets.push(...cursor.columns.map(({ offset }) => offset));
@@ -129,6 +132,7 @@ function scanNames(cursor, rowCount, nameKeys) {
     nameKeys.loadName(cursor);
     hashes[index] = nameKeys.computeHash();
     firstWords[index] = nameKeys.computeWord(0);
+    addTrigrams(trigrams, index, nameKeys.searchForm, nameKeys.searchLength);
   }
-  return { hashes, firstWords, pageOffsets: new Uint32Array(pageOffsets) };
+  return { hashes, firstWords, trigrams, pageOffsets: new Uint32Array(pageOffsets) };
 }

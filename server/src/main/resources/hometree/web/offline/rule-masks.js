@@ -5,9 +5,12 @@
 import { foldCase } from "../core/paths.js";
 import { findExtensionDot } from "./name-suffix.js";
 import { NameText } from "./name-text.js";
+import { createPageSelector } from "./name-trigrams.js";
+import { PAGE_ROWS } from "./row-cursor.js";
 import { openNumbers } from "./row-segment.js";
 import { DAY_MILLIS } from "./rule-ranges.js";
 import { countBelow } from "./sorted-arrays.js";
+import { viewSection } from "./stored-value.js";
 import { compilePattern, matchesText } from "./text-pattern.js";
 
 export class MaskSource {
@@ -62,13 +65,14 @@ export class MaskSource {
    * @param {Uint8Array} candidates
    */
   async selectName({ pattern, value }, candidates) {
-    const expression = this.#compilePattern(pattern ?? `*.${value}`, false);
+    const glob = pattern ?? `*?.${value}`;
+    const expression = this.#compilePattern(glob, false);
     if (pattern !== undefined)
-      return this.#addDisplayNames(await this.#scanNames(candidates, expression), expression);
+      return this.#addDisplayNames(await this.#scanNames(candidates, glob, expression), expression);
     // An extension keeps the accents that the search form lacks.
     const hasExtension = (/** @type {string} */ name) =>
       foldCase(name.slice(findExtensionDot(name) + 1)) === value;
-    return this.#scanNames(candidates, this.#compilePattern(`*?.${value}`, false), hasExtension);
+    return this.#scanNames(candidates, glob, expression, hasExtension);
   }
 
   /**
@@ -77,7 +81,7 @@ export class MaskSource {
    */
   async selectWord({ pattern = "" }) {
     const expression = this.#compilePattern(pattern, true);
-    const mask = await this.#scanNames(null, expression);
+    const mask = await this.#scanNames(null, pattern, expression);
     // A directory must have the text as whole words.
     const wholeWords = this.#compilePattern(`* ${pattern.slice(1, -1)} *`, true);
     const directories = (await this.#tree.listMembers("directories")).filter((row) => mask[row]);
@@ -144,17 +148,31 @@ export class MaskSource {
 
   /**
    * @param {Uint8Array | null} candidates
+   * @param {string} pattern of `expression`
    * @param {RegExp} expression
    * @param {(name: string) => boolean} isMatch decides for a name that is not in ASCII
    */
-  #scanNames(candidates, expression, isMatch = (name) => this.#matchesText(expression, name)) {
+  #scanNames(
+    candidates,
+    pattern,
+    expression,
+    isMatch = (name) => this.#matchesText(expression, name),
+  ) {
+    const { cache, nameKeys } = this.#tree;
+    const listPages = createPageSelector(nameKeys.foldText(pattern));
     return this.#scanSegments(candidates, async (segment, addIndex) => {
-      const text = new NameText(
-        await this.#tree.cache.readValue(segment, "names"),
-        segment.rowCount,
-      );
-      text.forEachMatch(expression, addIndex);
-      text.unicodeNames.forEach((name, index) => isMatch(name) && addIndex(index));
+      const indexes = /** @type {number[]} */ ([]);
+      for (const page of listPages(
+        viewSection(await cache.loadValue(segment, "trigrams"), 0, Int32Array),
+      )) {
+        const end = Math.min(segment.rowCount, (page + 1) * PAGE_ROWS);
+        for (let index = page * PAGE_ROWS; index < end; index++) indexes.push(index);
+      }
+      if (indexes.length === 0) return;
+      const addName = (/** @type {number} */ index) => addIndex(indexes[index] ?? 0);
+      const text = new NameText(await cache.loadValue(segment, "names"), indexes);
+      text.forEachMatch(expression, addName);
+      text.unicodeNames.forEach((name, index) => isMatch(name) && addName(index));
     });
   }
 

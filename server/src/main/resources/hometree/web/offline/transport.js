@@ -15,7 +15,7 @@ import {
   readOnline,
   useLocalView,
 } from "./tree-reads.js";
-import { loadManifest, syncTree } from "./tree-sync.js";
+import { peekManifest, syncTree } from "./tree-sync.js";
 
 /** On a foreign network the first status request hangs, and the page must not wait for it. */
 const FIRST_STATUS_TIMEOUT_MILLIS = 150;
@@ -35,7 +35,7 @@ export async function routeRequest(method, operation, options) {
   if (operation === "pins")
     return completeRequest(method, await answerPinRequest(method, options.query ?? {}));
   // Without storage the page still works online, and the sync reports the failure.
-  const manifest = await loadManifest().catch(() => null);
+  const manifest = await peekManifest().catch(() => null);
   await firstStatus;
   if (method !== "GET") return routeWrite(manifest, method, operation, options);
   if (!manifest)

@@ -2,6 +2,7 @@
 // readers see is always one complete snapshot.
 import { SESSION_HEADER, clearSessionToken, hasErrorCode, sendToDevice } from "../core/api.js";
 import { notifyChange } from "../core/live.js";
+import { coalesceCalls, sleep } from "../core/tasks.js";
 import { deleteValues, isStorageFull, readValues, runTransaction } from "./database.js";
 import { startDownload } from "./download.js";
 import { listDeliveredEdits, listReleasableEdits, releaseEdits } from "./outbox.js";
@@ -26,6 +27,11 @@ export const SNAPSHOT_LOCK = "snapshot";
 const SESSION_TIMEOUT_MILLIS = 30_000;
 const [MIN_IDLE_MILLIS, MAX_IDLE_MILLIS] = [4000, 300_000];
 
+const DELETION_DELAY_MILLIS = 2000;
+
+/** @type {Set<string>} at least the parts that the syncs since the last deletion have replaced */
+const replacedPartIds = new Set();
+
 /** Of consecutive downloads. */
 let failureCount = 0;
 
@@ -46,14 +52,23 @@ export async function loadManifest() {
   return cached.manifest;
 }
 
-export function deleteManifest() {
-  return deleteValues("state", [MANIFEST_KEY, LISTINGS_MANIFEST_KEY, "sync-millis"]);
+/**
+ * As `loadManifest`, without a transaction. Another tab's change shows after the next status, so
+ * the result must not be used to read the stored values.
+ */
+export async function peekManifest() {
+  return (await cached?.manifest) ?? loadManifest();
+}
+
+export async function deleteManifest() {
+  await deleteValues("state", [MANIFEST_KEY, LISTINGS_MANIFEST_KEY, "sync-millis"]);
+  cached = null;
 }
 
 /** Stores a snapshot that is at least as new as the device is now, and notifies the views. */
 export async function syncTree() {
   const requestMillis = Date.now();
-  const initialMillis = (await loadManifest())?.syncMillis;
+  const initialMillis = (await peekManifest())?.syncMillis;
   return navigator.locks.request(SYNC_LOCK, async () => {
     const previous = await loadManifest();
     if (previous && previous.syncMillis !== initialMillis && previous.syncMillis > requestMillis)
@@ -126,21 +141,40 @@ async function replaceSnapshot(previous) {
   });
   cached = { syncMillis: manifest.syncMillis, manifest: Promise.resolve(manifest) };
   notifyChange();
-  await navigator.locks.request(SNAPSHOT_LOCK, async () => {
-    await releaseEdits(await listReleasableEdits(manifest));
-    await deleteUnusedParts(oldPartIds, manifest);
-  });
   hasSynced = true;
+  oldPartIds.forEach((id) => replacedPartIds.add(id));
+  deleteReplacedParts().catch(() => (hasSynced = false));
+  if (manifest.includedSequences.length === 0) return;
+  await navigator.locks.request(SNAPSHOT_LOCK, async () =>
+    releaseEdits(await listReleasableEdits(manifest)),
+  );
 }
+
+/** Waits, so that the views show the new snapshot first. */
+const deleteReplacedParts = coalesceCalls(async () => {
+  await sleep(DELETION_DELAY_MILLIS);
+  await navigator.locks.request(SYNC_LOCK, async () => {
+    const [inventory, manifest] = await Promise.all([readInventory(), loadManifest()]);
+    const inventories = manifest ? [inventory, manifest] : [inventory];
+    await navigator.locks.request(SNAPSHOT_LOCK, () =>
+      deleteUnusedParts([...replacedPartIds], ...inventories),
+    );
+    replacedPartIds.clear();
+  });
+});
 
 /**
  * Rejects with `replica_behind` if the device lacks a change that `previous` or the session has.
  * @param {Manifest | null} previous
  */
 async function stageSnapshot(previous) {
-  const inventory = await readInventory();
+  const [inventory, isVerified, deliveredEdits] = await Promise.all([
+    readInventory(),
+    isStoreVerified(),
+    listDeliveredEdits(),
+  ]);
   const inventories = previous ? [inventory, previous] : [inventory];
-  if (!hasSynced || !(await isStoreVerified())) {
+  if (!hasSynced || !isVerified) {
     await deleteValues("state", [LISTINGS_MANIFEST_KEY]);
     await navigator.locks.request(SNAPSHOT_LOCK, () => verifyInventory(inventory, inventories));
   }
@@ -150,7 +184,7 @@ async function stageSnapshot(previous) {
   const maxIdleMillis = Math.min(MAX_IDLE_MILLIS, MIN_IDLE_MILLIS * 2 ** failureCount++);
   const manifest = await downloadSnapshot(
     inventory,
-    await listDeliveredEdits(),
+    deliveredEdits,
     previous?.coveringToken ?? null,
     (body) => startDownload("offline/delta", { body }, maxIdleMillis),
   );

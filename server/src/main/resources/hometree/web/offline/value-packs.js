@@ -25,7 +25,7 @@ export async function readPacks() {
     chunks.getAll(createIndexRange()),
     chunks.getAllKeys(IDBKeyRange.bound(["pack"], ["pack", []])),
   ]);
-  const blobIds = new Set(blobKeys?.result.map(([, id]) => id));
+  const blobIds = new Set(blobKeys?.result.flat());
   return (indexes?.result ?? []).filter(({ id }) => blobIds.has(id));
 }
 
