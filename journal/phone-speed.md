@@ -79,3 +79,26 @@ a service worker cannot use them for the upgrade, and they need a second commit 
 - A search decodes every name, and a large folder reads its whole sort column and its name hashes. Neither has an index.
 - The device derives all changed blocks before it sends the first. Streaming them would overlap about 2 s.
 - An entry's annotations are sent whole, so each further tag on the same file costs more.
+
+## Packs, trigrams and idle work
+
+Profiles of one phone with 3 million files, at load averages of 60 to 125, chose these changes. They were measured together, so the gain of each is its share of the samples in which the page's thread was busy.
+
+| Finding | Change | Share before, and after |
+|---|---|---|
+| A first sync wrote 2,800 values. IndexedDB compresses each, and gives each over 64 KB a file and an fsync | The values of a write of 256 KB or more are one blob, a *pack*, sorted by column. Reads of one task share a transaction, and adjacent ranges one slice | Writing: 46%, and 7%. The browser process: 11.3 CPU-seconds, and 5.1 |
+| The header's dot pulsed while a device was busy, so the page composited 60 frames a second during every backlog | A static ring | The GPU process in a backlog: 1.2 CPU-seconds, and 0.04 |
+| A search decoded all names | Each page of 512 names has a filter of 4,096 bits of its trigrams, which costs one byte a row | It adds 4% to a first sync |
+| A tag cost dozens of transactions, and requests for the sidebar and details that a phone does not show | Those load once they are displayed. The manifest is cached between polls, and replaced parts are deleted 2 s later | Not measured alone |
+| Every request woke the service worker | Static routes, where the browser has them | Not measured alone |
+
+**Costs.** A blob is not compressed, so the stored tree grew from 115 to 190 MB. Constant columns are now one byte, and the first words of the names are run-length encoded.
+A pack is rewritten once half of it is unused, and on a limited phone once any of it is, so that an entry which has left its folders does not stay.
+
+| Option | Why not |
+|---|---|
+| Synchronous handles in a worker | WebKitGTK has no origin private file system, so both stores would have to exist |
+| The Cache API | It has no fsync, and no transaction with the inventory |
+| Storing frames undecoded | The page must check each block's checksum before it publishes, because offline it cannot fetch the block again |
+
+**Wrong guess.** Decoding was expected to be the largest part of a sync. It was half as large as `put`.

@@ -7,6 +7,15 @@ export const NUMBER_COLUMN_COUNT = 13;
 
 let keyBuffer = new Float64Array(0);
 
+/**
+ * Returns an array that the next call reuses.
+ * @param {number} length
+ */
+export function borrowKeys(length) {
+  if (keyBuffer.length < length) keyBuffer = new Float64Array(length);
+  return keyBuffer.subarray(0, length);
+}
+
 /** The current value of one column of IDs. */
 class IdCursor {
   streamIndex = 0;
@@ -108,8 +117,7 @@ export class RowCursor {
    * @param {number} rowCount
    */
   readKeys(name, rowCount) {
-    if (keyBuffer.length < rowCount) keyBuffer = new Float64Array(rowCount);
-    const keys = keyBuffer.subarray(0, rowCount);
+    const keys = borrowKeys(rowCount);
     const { kind, size, seconds, millis, takenOffset } = this.#readers;
     if (name === "size" || name === "kind") {
       const column = name === "size" ? size : kind;

@@ -7,12 +7,16 @@ import { NAME_COLUMN_COUNT, NameCursor } from "./name-cursor.js";
 import { hashString } from "./name-keys.js";
 import { addTrigrams, createTrigramFilters } from "./name-trigrams.js";
 import { ParentRunBuilder } from "./parent-runs.js";
-import { NUMBER_COLUMN_COUNT, PAGE_ROWS, RowCursor } from "./row-cursor.js";
-import { SegmentIdBuilder } from "./segment-ids.js";
+import { NUMBER_COLUMN_COUNT, PAGE_ROWS, RowCursor, borrowKeys } from "./row-cursor.js";
+import { BLOCK_LENGTH, SegmentIdBuilder } from "./segment-ids.js";
 import { mixHash, packSections, viewSection } from "./stored-value.js";
 
 /** The first section of `numbers` and of `names` that is a column. */
 const FIRST_COLUMN = 2;
+const MAX_RUN_LENGTH = 255;
+
+/** @type {Uint8Array[]} by their byte */
+const constantColumns = [];
 
 /**
  * Returns the values to store, by name, of the segment that `reader` has next.
@@ -32,12 +36,12 @@ export function decodeSegment(reader, nameKeys) {
   const rows = scanNumbers(new RowCursor(streams, kinds, numbers), rowCount);
   const keys = scanNames(new NameCursor(names), rowCount, nameKeys);
   const sectionsByName = {
-    numbers: [dictionaries, rows.pageOffsets, ...numbers],
+    numbers: [dictionaries, rows.pageOffsets, ...numbers.map(shortenConstantColumn)],
     names: [new Uint8Array(0), keys.pageOffsets, ...names],
     ids: rows.ids.buildSections(),
     parents: rows.parents.buildSections(rowCount),
     hash: [keys.hashes],
-    name0: [keys.firstWords],
+    name0: encodeRuns(keys.firstWords),
     trigrams: [keys.trigrams],
   };
   const entries = Object.entries(sectionsByName);
@@ -87,8 +91,56 @@ export function seekRows(value, cursor, indexes, visitRow) {
  */
 function viewColumns(value, count) {
   return Array.from({ length: count }, (_, index) =>
-    viewSection(value, FIRST_COLUMN + index, Uint8Array),
+    expandConstantColumn(viewSection(value, FIRST_COLUMN + index, Uint8Array)),
   );
+}
+
+/**
+ * A column whose bytes are all equal is stored as one of them.
+ * @param {Uint8Array} column
+ */
+function shortenConstantColumn(column) {
+  let length = 1;
+  while (length < column.length && column[length] === column[0]) length++;
+  return length === column.length && length <= BLOCK_LENGTH ? column.subarray(0, 1) : column;
+}
+
+/** @param {Uint8Array} column */
+function expandConstantColumn(column) {
+  const [byte = 0] = column;
+  if (column.length !== 1) return column;
+  return (constantColumns[byte] ??= new Uint8Array(BLOCK_LENGTH).fill(byte));
+}
+
+/**
+ * Returns the value and the length of each run of equal `words`, which it overwrites.
+ * @param {Float64Array} words
+ */
+function encodeRuns(words) {
+  const lengths = new Uint8Array(words.length);
+  let count = 0;
+  for (let start = 0, end = 0; start < words.length; start = end) {
+    const limit = Math.min(words.length, start + MAX_RUN_LENGTH);
+    while (end < limit && words[end] === words[start]) end++;
+    words[count] = words[start] ?? 0;
+    lengths[count++] = end - start;
+  }
+  return [words.subarray(0, count), lengths.subarray(0, count)];
+}
+
+/**
+ * Returns the first word of each name's key. The result is valid until the next call.
+ * @param {StoredValue} value `name0`
+ * @param {number} rowCount
+ */
+export function readFirstWords(value, rowCount) {
+  const [words, lengths] = [viewSection(value, 0, Float64Array), viewSection(value, 1, Uint8Array)];
+  const keys = borrowKeys(rowCount);
+  for (let run = 0, index = 0; run < words.length; run++) {
+    const word = words[run] ?? 0;
+    for (const end = index + (lengths[run] ?? 0); index < end; index++) keys[index] = word;
+  }
+  return keys;
 }
 
 /**

@@ -2,7 +2,7 @@
 // segment that has its newest version.
 /** @import { ValueCache } from "./value-cache.js" */
 import { BlockValues } from "./block-values.js";
-import { openNames, openNumbers, seekRows } from "./row-segment.js";
+import { openNames, openNumbers, readFirstWords, seekRows } from "./row-segment.js";
 import { viewSection } from "./stored-value.js";
 
 const MAX_SHORT_SLOTS = 0x10000;
@@ -97,9 +97,10 @@ export class StoredBlock {
       this.segments.map((each) => this.#cache.loadValue(each, isStored ? name : "numbers")),
     );
     values.forEach((value, segmentIndex) => {
+      const rowCount = this.segments[segmentIndex]?.rowCount ?? 0;
       const keys = isStored
-        ? viewSection(value, 0, Float64Array)
-        : openNumbers(value).readKeys(name, this.segments[segmentIndex]?.rowCount ?? 0);
+        ? readFirstWords(value, rowCount)
+        : openNumbers(value).readKeys(name, rowCount);
       copyKeys(keys, this.#slots, this.firstSlots[segmentIndex] ?? 0, rows, firstRow, target);
     });
   }
