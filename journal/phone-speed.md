@@ -86,7 +86,7 @@ Profiles of one phone with 3 million files, at load averages of 60 to 125, chose
 
 | Finding | Change | Share before, and after |
 |---|---|---|
-| A first sync wrote 2,800 values. IndexedDB compresses each, and gives each over 64 KB a file and an fsync | The values of a write of 256 KB or more are one blob, a *pack*, sorted by column. Reads of one task share a transaction, and adjacent ranges one slice | Writing: 46%, and 7%. The browser process: 11.3 CPU-seconds, and 5.1 |
+| A first sync wrote 2,800 values. IndexedDB compresses each, and gives each over 64 KB a file and an fsync | The values of a write of 256 KB or more are one blob, a *pack*, sorted by column. It is read in cached windows of 512 KB | Writing: 46%, and 7%. The browser process: 11.3 CPU-seconds, and 5.1 |
 | The header's dot pulsed while a device was busy, so the page composited 60 frames a second during every backlog | A static ring | The GPU process in a backlog: 1.2 CPU-seconds, and 0.04 |
 | A search decoded all names | Each page of 512 names has a filter of 4,096 bits of its trigrams, which costs one byte a row | It adds 4% to a first sync |
 | A tag cost dozens of transactions, and requests for the sidebar and details that a phone does not show | Those load once they are displayed. The manifest is cached between polls, and replaced parts are deleted 2 s later | Not measured alone |
@@ -102,3 +102,4 @@ A pack is rewritten once half of it is unused, and on a limited phone once any o
 | Storing frames undecoded | The page must check each block's checksum before it publishes, because offline it cannot fetch the block again |
 
 **Wrong guess.** Decoding was expected to be the largest part of a sync. It was half as large as `put`.
+A slice for each group of adjacent values was expected to be cheap. Scans request their values a few at a time, and `Blob.slice` took 30% of the samples of the offline reads, which were no faster than before.

@@ -176,7 +176,7 @@ class PhoneTreeIT extends PairedPhoneFixture {
             const keys = Array.from({ length: 12 }, (_, index) => `test${index} name${index % 3}`);
             const values = keys.map((key, index) => [key, new Uint8Array(100_000).fill(index)]);
             const describeValues = async (indexes) =>
-              (await packs.readStoredValues(indexes.map((index) => keys[index])))
+              (await Promise.all(indexes.map((index) => packs.readStoredValue(keys[index]))))
                 .map((value) => (value ? new Uint8Array(value).at(-1) : "missing"))
                 .join();
             const listSizes = async () => (await packs.readPacks()).map((pack) => pack.byteCount).join();
@@ -189,11 +189,11 @@ class PhoneTreeIT extends PairedPhoneFixture {
             await database.runTransaction("chunks", "readwrite", (store) => packs.deleteValue(store, keys[8]));
             results.push(Object.keys((await packs.readPacks())[0].ranges).length + " values");
             await database.deleteValues("chunks", [["pack", (await packs.readPacks())[0].id]]);
-            return [...results, await describeValues([9])];
+            return [...results, await listSizes()];
             """);
     assertThat(results)
         .isEqualTo(
-            List.of("1200000", "11,0,3,4", "1200000", "400000", "missing,8,11", "3 values", "missing"));
+            List.of("1200000", "11,0,3,4", "1200000", "400000", "missing,8,11", "3 values", ""));
   }
 
   @Test

@@ -8,6 +8,7 @@ import { startDownload } from "./download.js";
 import { applyEditsToEntries, applyQueuedEdits, canApplyToEntry } from "./edited-details.js";
 import { openLocalView } from "./local-view.js";
 import { deliverEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
+import { isSecured } from "./outbox-store.js";
 import { findStoredFile } from "./stored-files.js";
 import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
 
@@ -23,21 +24,33 @@ export async function readBeforeFirstSync(operation, options) {
   if (!TREE_OPERATIONS.includes(operation)) return sendToDevice("GET", operation, options);
   return navigator.locks.request(FIRST_SYNC_LOCK, { mode: "shared" }, async () => {
     if (await loadManifest().catch(() => null)) return null;
-    const edits = (await readEdits().catch(() => [])).filter(isPending);
-    if (operation === "stat") {
-      const details = await (await startDownload(operation, options)).json();
-      return Response.json(applyQueuedEdits(details, edits));
-    }
-    // A stored listing may have shown the pending edits, so a live one must too.
+    let edits = (await readEdits().catch(() => [])).filter(
+      (edit) => !edit.error && !isSecured(edit),
+    );
+    // A stored listing may have shown these edits, and this member may lack them.
     if (edits.length > 0) {
-      await deliverEdits().catch((error) => {
-        if (operation === "search" || !edits.every(canApplyToEntry)) throw error;
-      });
+      try {
+        await deliverEdits();
+        edits = (await readEdits()).filter(isPending);
+      } catch (error) {
+        if (operation === "search" || (operation === "list" && !edits.every(canApplyToEntry)))
+          throw error;
+      }
     }
-    const page = await (await startDownload(operation, options)).json();
-    const pendingEdits = edits.length > 0 ? (await readEdits()).filter(isPending) : [];
-    return Response.json({ ...page, entries: applyEditsToEntries(page.entries, pendingEdits) });
+    return createEditedResponse(await (await startDownload(operation, options)).json(), edits);
   });
+}
+
+/**
+ * @param {EntryPage | Details} json from the device
+ * @param {QueuedEdit[]} edits
+ */
+function createEditedResponse(json, edits) {
+  return Response.json(
+    "entries" in json
+      ? { ...json, entries: applyEditsToEntries(json.entries, edits) }
+      : applyQueuedEdits(json, edits),
+  );
 }
 
 /**
@@ -88,7 +101,7 @@ async function readFromDevice(manifest, operation, options) {
     if (await loadManifest())
       return readLocally(operation, options).catch(() => Promise.reject(error));
   }
-  return Response.json(operation === "stat" ? applyQueuedEdits(json, edits) : json);
+  return createEditedResponse(json, edits);
 }
 
 /**

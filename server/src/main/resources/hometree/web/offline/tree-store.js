@@ -7,7 +7,7 @@ import {
   compactPacks,
   deleteValue,
   readPacks,
-  readStoredValues,
+  readStoredValue,
   writeValues,
 } from "./value-packs.js";
 
@@ -19,17 +19,9 @@ const VERIFIED_KEY = "verified";
 /** An entry that has left a limited phone's folders must not stay in a pack, so there it is 0. */
 const MAX_UNUSED_FRACTION = 0.5;
 
-/** @type {{keys: string[], values: Promise<unknown[]>} | null} */
-let pendingReads = null;
-
 /** @type {TreeStore} */
 const store = {
-  // The reads of one task share a transaction.
-  async readValue(key) {
-    pendingReads ??= startReads();
-    const index = pendingReads.keys.push(key) - 1;
-    return (await pendingReads.values)[index];
-  },
+  readValue: readStoredValue,
   async writeValues(values, inventory) {
     const text = JSON.stringify(inventory);
     await writeValues(values, (chunks) => chunks.put(text, INVENTORY_KEY));
@@ -43,19 +35,6 @@ const store = {
 };
 
 export const valueCache = new ValueCache(store);
-
-function startReads() {
-  const keys = /** @type {string[]} */ ([]);
-  const values = new Promise((resolve) => {
-    const { port1, port2 } = new MessageChannel();
-    port1.onmessage = () => resolve(port1.close());
-    port2.postMessage(null);
-  }).then(() => {
-    pendingReads = null;
-    return readStoredValues(keys);
-  });
-  return { keys, values };
-}
 
 /** Resolves to false after a read has found damage, or the browser has emptied the store. */
 export async function isStoreVerified() {

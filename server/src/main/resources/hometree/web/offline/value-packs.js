@@ -1,16 +1,22 @@
 // Stores the values of a large write as one blob, a pack, and reads ranges of it. IndexedDB gives each
 // value over 64 KB a file of its own, which costs far more than its bytes: see journal/phone-speed.md.
 import { isStorageFull, runTransaction } from "./database.js";
+import { memoizeResult } from "./memoize.js";
 
 /** A smaller write stores each value by itself. */
 const MIN_PACK_BYTES = 256 << 10;
-/** Reading a gap of this length costs as much as a further read. */
-const MAX_GAP_BYTES = 256 << 10;
+/** A slice costs as much as this many bytes, and a scan reads the adjacent values next. */
+const WINDOW_BYTES = 512 << 10;
+const MAX_CACHED_WINDOWS = 32;
 
 /** @typedef {{id: string, byteCount: number, ranges: Record<string, [start: number, end: number]>}} Pack */
 
 /** @type {Promise<Map<string, Pack>> | null} by the key of a value; another tab may have changed it */
 let packsByKey = null;
+/** @type {Map<string, Promise<ArrayBuffer | null>>} by the ID of their pack and their index */
+const windows = new Map();
+/** @type {ReturnType<typeof startReads> | null} */
+let pendingReads = null;
 
 function createIndexRange() {
   return IDBKeyRange.bound(["index"], ["index", []]);
@@ -77,70 +83,91 @@ async function writePack(values, action) {
 }
 
 /**
- * Resolves to the value of each of `keys`, or to undefined for one that is missing or unreadable.
- * @param {string[]} keys
+ * Resolves to a value, or to undefined if it is missing or unreadable.
+ * @param {string} key
  */
-export async function readStoredValues(keys) {
-  /** @type {Map<string, unknown>} */
-  const values = new Map();
+export async function readStoredValue(key) {
   for (const isRetry of [false, true]) {
-    const missingKeys = keys.filter((key) => !values.get(key));
-    if (missingKeys.length === 0) break;
     if (isRetry || !packsByKey) (packsByKey = indexPacks()).catch(() => (packsByKey = null));
-    const packs = await packsByKey;
-    const groups = [...Map.groupBy(missingKeys, (key) => packs.get(key) ?? key)];
-    const requests = await runTransaction("chunks", "readonly", (chunks) =>
-      groups.map(([source]) => {
-        const request = chunks.get(typeof source === "string" ? source : ["pack", source.id]);
-        // A large value has a file of its own, whose loss must not fail the other reads.
-        request.onerror = (event) => event.preventDefault();
-        return request;
-      }),
-    );
-    await Promise.all(
-      groups.map(async ([source, groupKeys], index) => {
-        const value = requests[index]?.error ? undefined : requests[index]?.result;
-        if (typeof source === "string") values.set(source, value);
-        else if (value instanceof Blob) await readRanges(value, source, groupKeys, values);
-      }),
-    );
+    const pack = (await packsByKey).get(key);
+    const value = await (pack ? readPackedValue(pack, key) : readRecord(key));
+    if (value) return value;
   }
-  return keys.map((key) => values.get(key));
+  return undefined;
 }
 
 /**
- * @param {Blob} blob
  * @param {Pack} pack
- * @param {string[]} keys
- * @param {Map<string, unknown>} values receives those that are readable
+ * @param {string} key
  */
-async function readRanges(blob, { ranges }, keys, values) {
-  const items = keys.map((key) => ({
-    key,
-    start: ranges[key]?.[0] ?? 0,
-    end: ranges[key]?.[1] ?? 0,
-  }));
-  /** @type {{start: number, end: number, items: typeof items}[]} */
-  const spans = [];
-  for (const item of items.sort((left, right) => left.start - right.start)) {
-    const span = spans.at(-1);
-    if (span && item.start - span.end <= MAX_GAP_BYTES) {
-      span.end = item.end;
-      span.items.push(item);
-    } else spans.push({ start: item.start, end: item.end, items: [item] });
-  }
-  await Promise.all(
-    spans.map(async (span) => {
-      // In Chromium, Blob.arrayBuffer never settles for a slice beyond the end of the file.
-      const response = new Response(blob.slice(span.start, span.end));
-      const buffer = await response.arrayBuffer().catch(() => null);
-      for (const { key, start, end } of span.items)
-        values.set(
-          key,
-          span.items.length === 1 ? buffer : buffer?.slice(start - span.start, end - span.start),
-        );
-    }),
+async function readPackedValue({ id, ranges }, key) {
+  const [start = 0, end = 0] = ranges[key] ?? [];
+  const firstIndex = Math.floor(start / WINDOW_BYTES);
+  const buffers = await Promise.all(
+    Array.from({ length: Math.ceil(end / WINDOW_BYTES) - firstIndex }, (_, index) =>
+      loadWindow(id, firstIndex + index),
+    ),
   );
+  const value = new Uint8Array(end - start);
+  for (const [index, buffer] of buffers.entries()) {
+    if (!buffer) return undefined;
+    const offset = (firstIndex + index) * WINDOW_BYTES;
+    const bytes = new Uint8Array(buffer).subarray(Math.max(0, start - offset), end - offset);
+    value.set(bytes, Math.max(0, offset - start));
+  }
+  return value.buffer;
+}
+
+/**
+ * @param {string} packId
+ * @param {number} index
+ */
+function loadWindow(packId, index) {
+  const key = `${packId} ${index}`;
+  const readWindow = async () => {
+    const blob = await readRecord(["pack", packId]);
+    // In Chromium, Blob.arrayBuffer never settles for a slice beyond the end of the file.
+    const slice =
+      blob instanceof Blob && blob.slice(index * WINDOW_BYTES, (index + 1) * WINDOW_BYTES);
+    const buffer = slice ? await new Response(slice).arrayBuffer().catch(() => null) : null;
+    if (!buffer) windows.delete(key);
+    return buffer;
+  };
+  return memoizeResult(windows, key, readWindow, MAX_CACHED_WINDOWS);
+}
+
+/**
+ * The reads of one task share a transaction, and those of one key a request.
+ * @param {IDBValidKey} key
+ * @returns {Promise<unknown>}
+ */
+async function readRecord(key) {
+  pendingReads ??= startReads();
+  pendingReads.keys.set(String(key), key);
+  const request = (await pendingReads.requests).get(String(key));
+  return request?.error ? undefined : request?.result;
+}
+
+function startReads() {
+  /** @type {Map<string, IDBValidKey>} */
+  const keys = new Map();
+  const requests = new Promise((resolve) => {
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = () => resolve(port1.close());
+    port2.postMessage(null);
+  }).then(() => {
+    pendingReads = null;
+    return runTransaction("chunks", "readonly", (chunks) => {
+      const entries = Array.from(keys, ([text, key]) => {
+        const request = chunks.get(key);
+        // A large value has a file of its own, whose loss must not fail the other reads.
+        request.onerror = (event) => event.preventDefault();
+        return /** @type {const} */ ([text, request]);
+      });
+      return new Map(entries);
+    });
+  });
+  return { keys, requests };
 }
 
 /**
@@ -173,7 +200,7 @@ export async function compactPacks(isUsed, maxUnusedFraction) {
     (left, right) => left.usedBytes - right.usedBytes,
   )) {
     if (usedBytes >= (1 - maxUnusedFraction) * pack.byteCount) continue;
-    const buffers = await readStoredValues(keys);
+    const buffers = await Promise.all(keys.map(readStoredValue));
     const values = new Map();
     buffers.forEach(
       (buffer, index) =>
