@@ -82,24 +82,37 @@ a service worker cannot use them for the upgrade, and they need a second commit 
 
 ## Packs, trigrams and idle work
 
-Profiles of one phone with 3 million files, at load averages of 60 to 125, chose these changes. They were measured together, so the gain of each is its share of the samples in which the page's thread was busy.
+Profiles of one phone with 3 million files, at load averages of 35 to 125, chose these changes.
 
-| Finding | Change | Share before, and after |
-|---|---|---|
-| A first sync wrote 2,800 values. IndexedDB compresses each, and gives each over 64 KB a file and an fsync | The values of a write of 256 KB or more are one blob, a *pack*, sorted by column. It is read in cached windows of 512 KB | Writing: 46%, and 7%. The browser process: 11.3 CPU-seconds, and 5.1 |
-| The header's dot pulsed while a device was busy, so the page composited 60 frames a second during every backlog | A static ring | The GPU process in a backlog: 1.2 CPU-seconds, and 0.04 |
-| A search decoded all names | Each page of 512 names has a filter of 4,096 bits of its trigrams, which costs one byte a row | It adds 4% to a first sync |
-| A tag cost dozens of transactions, and requests for the sidebar and details that a phone does not show | Those load once they are displayed. The manifest is cached between polls, and replaced parts are deleted 2 s later | Not measured alone |
-| Every request woke the service worker | Static routes, where the browser has them | Not measured alone |
+| Finding | Change |
+|---|---|
+| A first sync wrote 2,800 values, and `put` had 46% of the busy samples. IndexedDB gives each value over 64 KB a file and an fsync | The values of one name in a large write share *packs* of 512 KB |
+| The header's dot pulsed while a device was busy, so the page composited frames during every backlog | A static ring. The GPU process went from 1.2 to 0.04 CPU-seconds in a backlog |
+| A search decoded all names | Each page of 512 names has a filter of 4,096 bits of its trigrams. It costs one byte a row, and 4% of a first sync. Building the text went from 542 to 142 samples for two searches |
+| A tag cost dozens of transactions, and requests for the sidebar and details that a phone does not show | Those load once they are displayed. The manifest is cached between polls, and replaced parts are deleted 2 s later. Not measured alone |
+| Every request woke the service worker | Static routes, where the browser has them. Not measured alone |
 
-**Costs.** A blob is not compressed, so the stored tree grew from 115 to 190 MB. Constant columns are now one byte, and the first words of the names are run-length encoded.
 A pack is rewritten once half of it is unused, and on a limited phone once any of it is, so that an entry which has left its folders does not stay.
 
-| Option | Why not |
+CPU time of all of Chromium's processes for 48 MB, at a load average of 33:
+
+| Values in IndexedDB | Write | Read |
+|---|---|---|
+| Buffers of 50 KB | 1.5 s | 0.82 s |
+| Buffers of 100 KB, as before | 2.6 s | 1.0 s |
+| **Buffers of 500 KB** | 1.1 s | 0.49 s |
+| Buffers of 2 MB | 0.97 s | 0.45 s |
+| Blobs of 4 MB, read in slices of 500 KB | 0.76 s | 0.42 to 0.50 s |
+
+| Option | Result |
 |---|---|
-| Synchronous handles in a worker | WebKitGTK has no origin private file system, so both stores would have to exist |
-| The Cache API | It has no fsync, and no transaction with the inventory |
-| Storing frames undecoded | The page must check each block's checksum before it publishes, because offline it cannot fetch the block again |
+| One blob for each write, with a slice for each group of adjacent values | Built. The browser process of a first sync went from 11.3 to 5.1 CPU-seconds. But scans request a few values at a time, and slices took 30% of the busy samples of the offline reads. A blob is not compressed, so the tree grew from 115 to 190 MB |
+| The same, read in cached windows of 512 KB | Built. The folder of all photos took 13 s instead of 7.7 s |
+| Synchronous handles in a worker | Not built. WebKitGTK has no origin private file system, so both stores would have to exist |
+| The Cache API | Not built. It has no fsync, and no transaction with the inventory |
+| Storing frames undecoded | Not built. The page must check each block's checksum before it publishes, because offline it cannot fetch the block again |
+
+**The roofline of offline reads.** IndexedDB reads at 10 ns a byte, which is 40 ns under the quota. The first page of 2 million photos needs their name hashes (24 MB), their sort keys and 200 scattered rows, so it cannot take under about 2 s with this store.
+The goal of 0.3 s needs stored first pages, or synchronous handles.
 
 **Wrong guess.** Decoding was expected to be the largest part of a sync. It was half as large as `put`.
-A slice for each group of adjacent values was expected to be cheap. Scans request their values a few at a time, and `Blob.slice` took 30% of the samples of the offline reads, which were no faster than before.

@@ -59,7 +59,7 @@ interface DeltaHeader {
 }
 
 interface TreeStore {
-  readValue(key: string): Promise<unknown>;
+  readValue(key: string): Promise<StoredValue | undefined>;
   /** Stores both atomically. Must copy `inventory` before it returns. */
   writeValues(values: Map<string, StoredValue>, inventory: Inventory): Promise<void>;
   /** Makes the next sync fetch the part of `key` again. */

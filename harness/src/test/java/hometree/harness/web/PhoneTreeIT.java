@@ -173,18 +173,18 @@ class PhoneTreeIT extends PairedPhoneFixture {
         runScript(
             """
             const packs = await import(new URL("offline/value-packs.js", location));
-            const keys = Array.from({ length: 12 }, (_, index) => `test${index} name${index % 3}`);
-            const values = keys.map((key, index) => [key, new Uint8Array(100_000).fill(index)]);
+            const keys = Array.from({ length: 12 }, (_, index) => `test${index} name`);
+            const values = keys.map((key, index) => [key, new Uint8Array(40_000).fill(index)]);
             const describeValues = async (indexes) =>
               (await Promise.all(indexes.map((index) => packs.readStoredValue(keys[index]))))
-                .map((value) => (value ? new Uint8Array(value).at(-1) : "missing"))
+                .map((value) => (value ? value.at(-1) : "missing"))
                 .join();
             const listSizes = async () => (await packs.readPacks()).map((pack) => pack.byteCount).join();
             await packs.writeValues(new Map(values), () => null);
             const results = [await listSizes(), await describeValues([11, 0, 3, 4])];
             await packs.compactPacks((key) => keys.indexOf(key) > 3, 0.5);
             results.push(await listSizes());
-            await packs.compactPacks((key) => keys.indexOf(key) > 7, 0.5);
+            await packs.compactPacks((key) => keys.indexOf(key) > 4, 0);
             results.push(await listSizes(), await describeValues([0, 8, 11]));
             await database.runTransaction("chunks", "readwrite", (store) => packs.deleteValue(store, keys[8]));
             results.push(Object.keys((await packs.readPacks())[0].ranges).length + " values");
@@ -193,7 +193,7 @@ class PhoneTreeIT extends PairedPhoneFixture {
             """);
     assertThat(results)
         .isEqualTo(
-            List.of("1200000", "11,0,3,4", "1200000", "400000", "missing,8,11", "3 values", ""));
+            List.of("480000", "11,0,3,4", "480000", "280000", "missing,8,11", "6 values", ""));
   }
 
   @Test

@@ -42,13 +42,12 @@ export function sealValue(value) {
 }
 
 /**
- * Returns whether `value` is the intact buffer of a result of `sealValue`.
- * @param {unknown} value
- * @returns {value is ArrayBuffer}
+ * Returns whether `value` is an intact result of `sealValue`.
+ * @param {StoredValue} value
  */
-export function isIntact(value) {
-  if (!(value instanceof ArrayBuffer) || value.byteLength % ALIGNMENT !== 0) return false;
-  const words = new Int32Array(value);
+export function isIntact({ buffer, byteOffset, length }) {
+  if (length % ALIGNMENT !== 0 || byteOffset % ALIGNMENT !== 0) return false;
+  const words = new Int32Array(buffer, byteOffset, length / 4);
   return words[0] === computeChecksum(words);
 }
 

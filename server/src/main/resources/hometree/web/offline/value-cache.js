@@ -74,7 +74,7 @@ export class ValueCache {
   /** @param {string} key */
   async #readKey(key) {
     const value = await this.store.readValue(key);
-    if (isIntact(value)) return new Uint8Array(value);
+    if (value && isIntact(value)) return value;
     await this.store.reportDamage(key);
     throw new DamagedTreeError();
   }

@@ -1,20 +1,21 @@
-// Stores the values of a large write as one blob, a pack, and reads ranges of it. IndexedDB gives each
-// value over 64 KB a file of its own, which costs far more than its bytes: see journal/phone-speed.md.
+// Stores the values of a large write in packs, each of which has values of one name. IndexedDB gives
+// each value over 64 KB a file, which costs as much as 250 KB: see journal/phone-speed.md.
 import { isStorageFull, runTransaction } from "./database.js";
 import { memoizeResult } from "./memoize.js";
 
 /** A smaller write stores each value by itself. */
-const MIN_PACK_BYTES = 256 << 10;
-/** A slice costs as much as this many bytes, and a scan reads the adjacent values next. */
-const WINDOW_BYTES = 512 << 10;
-const MAX_CACHED_WINDOWS = 32;
+const MIN_PACKED_WRITE_BYTES = 256 << 10;
+const MAX_PACK_BYTES = 512 << 10;
+const MAX_RECENT_PACKS = 16;
 
 /** @typedef {{id: string, byteCount: number, ranges: Record<string, [start: number, end: number]>}} Pack */
 
 /** @type {Promise<Map<string, Pack>> | null} by the key of a value; another tab may have changed it */
 let packsByKey = null;
-/** @type {Map<string, Promise<ArrayBuffer | null>>} by the ID of their pack and their index */
-const windows = new Map();
+/** @type {Map<string, Promise<unknown>>} by ID; a scan reads a pack's other values next */
+const recentBuffers = new Map();
+/** @type {WeakMap<Pack, WeakRef<ArrayBuffer>>} a buffer lives as long as one of its values */
+const liveBuffers = new WeakMap();
 /** @type {ReturnType<typeof startReads> | null} */
 let pendingReads = null;
 
@@ -23,16 +24,16 @@ function createIndexRange() {
 }
 
 /**
- * Omits a pack whose blob is lost, so that its values count as missing.
+ * Omits a pack whose buffer is lost, so that its values count as missing.
  * @returns {Promise<Pack[]>}
  */
 export async function readPacks() {
-  const [indexes, blobKeys] = await runTransaction("chunks", "readonly", (chunks) => [
+  const [indexes, bufferKeys] = await runTransaction("chunks", "readonly", (chunks) => [
     chunks.getAll(createIndexRange()),
     chunks.getAllKeys(IDBKeyRange.bound(["pack"], ["pack", []])),
   ]);
-  const blobIds = new Set(blobKeys?.result.flat());
-  return (indexes?.result ?? []).filter(({ id }) => blobIds.has(id));
+  const bufferIds = new Set(bufferKeys?.result.flat());
+  return (indexes?.result ?? []).filter(({ id }) => bufferIds.has(id));
 }
 
 async function indexPacks() {
@@ -50,90 +51,83 @@ async function indexPacks() {
  */
 export async function writeValues(values, action) {
   const byteCount = [...values.values()].reduce((sum, { length }) => sum + length, 0);
-  if (byteCount >= MIN_PACK_BYTES) {
-    try {
-      return await writePack(values, action);
-    } catch (error) {
-      // WebKit's private sessions refuse blobs.
-      if (isStorageFull(error)) throw error;
+  const groups = groupValues(values, byteCount < MIN_PACKED_WRITE_BYTES ? 0 : MAX_PACK_BYTES);
+  const packs = /** @type {Pack[]} */ ([]);
+  await runTransaction("chunks", "readwrite", (chunks) => {
+    for (const group of groups) {
+      if (group.length > 1) packs.push(putPack(chunks, group));
+      else group.forEach(([key, value]) => chunks.put(value.buffer, key));
     }
-  }
-  await runTransaction("chunks", "readwrite", (chunks) => {
-    values.forEach((value, key) => chunks.put(value.buffer, key));
     action(chunks);
   });
-}
-
-/** @type {typeof writeValues} */
-async function writePack(values, action) {
-  // A scan reads the values of one name, so those are adjacent.
-  const entries = [...Map.groupBy(values, ([key]) => key.split(" ")[1]).values()].flat();
-  /** @type {Pack} */
-  const pack = { id: crypto.randomUUID(), byteCount: 0, ranges: {} };
-  for (const [key, { length }] of entries)
-    pack.ranges[key] = [pack.byteCount, (pack.byteCount += length)];
-  const blob = new Blob(entries.map(([, value]) => /** @type {ArrayBuffer} */ (value.buffer)));
-  await runTransaction("chunks", "readwrite", (chunks) => {
-    chunks.put(blob, ["pack", pack.id]);
-    chunks.put(pack, ["index", pack.id]);
-    action(chunks);
-  });
-  const packs = await packsByKey?.catch(() => null);
-  for (const key of values.keys()) packs?.set(key, pack);
+  const known = await packsByKey?.catch(() => null);
+  for (const pack of packs) for (const key in pack.ranges) known?.set(key, pack);
 }
 
 /**
- * Resolves to a value, or to undefined if it is missing or unreadable.
+ * @param {Map<string, StoredValue>} values
+ * @param {number} maxBytes of a group with several values
+ */
+function groupValues(values, maxBytes) {
+  /** @type {[string, StoredValue][][]} */
+  const groups = [];
+  for (const entries of Map.groupBy(values, ([key]) => key.split(" ")[1]).values()) {
+    let byteCount = Infinity;
+    for (const entry of entries) {
+      if ((byteCount += entry[1].length) <= maxBytes) groups.at(-1)?.push(entry);
+      else {
+        groups.push([entry]);
+        byteCount = entry[1].length;
+      }
+    }
+  }
+  return groups;
+}
+
+/**
+ * @param {IDBObjectStore} chunks
+ * @param {[string, StoredValue][]} entries
+ */
+function putPack(chunks, entries) {
+  /** @type {Pack} */
+  const pack = { id: crypto.randomUUID(), byteCount: 0, ranges: {} };
+  const bytes = new Uint8Array(entries.reduce((sum, [, { length }]) => sum + length, 0));
+  for (const [key, value] of entries) {
+    bytes.set(value, pack.byteCount);
+    pack.ranges[key] = [pack.byteCount, (pack.byteCount += value.length)];
+  }
+  chunks.put(bytes.buffer, ["pack", pack.id]);
+  chunks.put(pack, ["index", pack.id]);
+  return pack;
+}
+
+/**
+ * Resolves to a value, which may be a view of its pack, or to undefined if it is missing or unreadable.
  * @param {string} key
  */
 export async function readStoredValue(key) {
   for (const isRetry of [false, true]) {
     if (isRetry || !packsByKey) (packsByKey = indexPacks()).catch(() => (packsByKey = null));
     const pack = (await packsByKey).get(key);
-    const value = await (pack ? readPackedValue(pack, key) : readRecord(key));
-    if (value) return value;
+    const buffer = await (pack ? loadPack(pack) : readRecord(key));
+    if (buffer instanceof ArrayBuffer)
+      return new Uint8Array(buffer).subarray(...(pack?.ranges[key] ?? []));
   }
   return undefined;
 }
 
-/**
- * @param {Pack} pack
- * @param {string} key
- */
-async function readPackedValue({ id, ranges }, key) {
-  const [start = 0, end = 0] = ranges[key] ?? [];
-  const firstIndex = Math.floor(start / WINDOW_BYTES);
-  const buffers = await Promise.all(
-    Array.from({ length: Math.ceil(end / WINDOW_BYTES) - firstIndex }, (_, index) =>
-      loadWindow(id, firstIndex + index),
-    ),
-  );
-  const value = new Uint8Array(end - start);
-  for (const [index, buffer] of buffers.entries()) {
-    if (!buffer) return undefined;
-    const offset = (firstIndex + index) * WINDOW_BYTES;
-    const bytes = new Uint8Array(buffer).subarray(Math.max(0, start - offset), end - offset);
-    value.set(bytes, Math.max(0, offset - start));
-  }
-  return value.buffer;
-}
-
-/**
- * @param {string} packId
- * @param {number} index
- */
-function loadWindow(packId, index) {
-  const key = `${packId} ${index}`;
-  const readWindow = async () => {
-    const blob = await readRecord(["pack", packId]);
-    // In Chromium, Blob.arrayBuffer never settles for a slice beyond the end of the file.
-    const slice =
-      blob instanceof Blob && blob.slice(index * WINDOW_BYTES, (index + 1) * WINDOW_BYTES);
-    const buffer = slice ? await new Response(slice).arrayBuffer().catch(() => null) : null;
-    if (!buffer) windows.delete(key);
+/** @param {Pack} pack */
+function loadPack(pack) {
+  const readBuffer = async () => {
+    const buffer = await readRecord(["pack", pack.id]);
+    if (buffer instanceof ArrayBuffer) liveBuffers.set(pack, new WeakRef(buffer));
+    else recentBuffers.delete(pack.id);
     return buffer;
   };
-  return memoizeResult(windows, key, readWindow, MAX_CACHED_WINDOWS);
+  return (
+    liveBuffers.get(pack)?.deref() ??
+    memoizeResult(recentBuffers, pack.id, readBuffer, MAX_RECENT_PACKS)
+  );
 }
 
 /**
@@ -196,20 +190,23 @@ export async function compactPacks(isUsed, maxUnusedFraction) {
     const usedBytes = used.reduce((sum, [, [start, end]]) => sum + end - start, 0);
     return { pack, keys: used.map(([key]) => key), usedBytes };
   });
-  for (const { pack, keys, usedBytes } of usages.sort(
-    (left, right) => left.usedBytes - right.usedBytes,
-  )) {
-    if (usedBytes >= (1 - maxUnusedFraction) * pack.byteCount) continue;
-    const buffers = await Promise.all(keys.map(readStoredValue));
+  const sparse = usages.filter(
+    ({ pack, usedBytes }) => usedBytes < (1 - maxUnusedFraction) * pack.byteCount,
+  );
+  // The deletions come first, because a full store refuses any other write.
+  const batches = [sparse.filter(({ keys }) => keys.length === 0)];
+  const partlyUsed = sparse.filter(({ keys }) => keys.length > 0);
+  while (partlyUsed.length > 0) batches.push(partlyUsed.splice(0, MAX_RECENT_PACKS));
+  for (const batch of batches.filter(({ length }) => length > 0)) {
     const values = new Map();
-    buffers.forEach(
-      (buffer, index) =>
-        buffer instanceof ArrayBuffer && values.set(keys[index], new Uint8Array(buffer)),
-    );
-    await writeValues(values, (chunks) => [
-      chunks.delete(["pack", pack.id]),
-      chunks.delete(["index", pack.id]),
-    ]).catch((error) => isStorageFull(error) || Promise.reject(error));
+    const copyValue = async (/** @type {string} */ key) => {
+      const value = await readStoredValue(key);
+      if (value) values.set(key, value.slice());
+    };
+    await Promise.all(batch.flatMap(({ keys }) => keys).map(copyValue));
+    await writeValues(values, (chunks) =>
+      batch.map(({ pack }) => ["pack", "index"].map((kind) => chunks.delete([kind, pack.id]))),
+    ).catch((error) => isStorageFull(error) || Promise.reject(error));
     packsByKey = null;
   }
 }

@@ -19,7 +19,7 @@ let [tree, view] = [null, null];
 const cache = new ValueCache({
   readValue: async (key) => values.get(key),
   async writeValues(newValues, inventory) {
-    newValues.forEach((value, key) => values.set(key, value.buffer));
+    newValues.forEach((value, key) => values.set(key, value));
     inventoryText = JSON.stringify(inventory);
   },
   reportDamage: () => Promise.reject(new DamagedTreeError()),
