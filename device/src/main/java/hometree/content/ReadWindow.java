@@ -33,6 +33,12 @@ public final class ReadWindow {
   /** A delay of more round trips counts as queueing, whatever the probes show. */
   private static final int MAX_RETRANSMISSION_COUNT = 3;
 
+  /**
+   * While a retransmission holds back the responses, the window must cover several round trips. The
+   * excess waits in the owner's socket, and not in front of metadata.
+   */
+  private static final double LOSSY_GAIN = 0.5;
+
   private long windowBytes = INITIAL_BYTES;
   private long updatedNanos;
 
@@ -92,6 +98,8 @@ public final class ReadWindow {
       double gain = Math.min(1, scale - 1);
       if (isLongPath && isInSlowStart) {
         gain = 1;
+      } else if (nowNanos - sentNanos - delayNanos > unloadedNanos / 2) {
+        gain = LOSSY_GAIN;
       } else if (nowNanos - sentNanos > unloadedNanos + TARGET_QUEUE_NANOS) {
         gain /= 4; // Only the probes say that there is no queue, and they lag behind it.
       }

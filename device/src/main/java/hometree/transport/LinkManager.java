@@ -389,7 +389,7 @@ final class LinkManager implements RouteService.Links {
 
   private void runLink(Peer peer, Link link, Hello peerHello) {
     try {
-      threads.execute(link::runWriter);
+      link.startWriting(threads);
       addRunningLink(
           link,
           peerHello,

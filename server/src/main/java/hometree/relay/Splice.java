@@ -1,5 +1,6 @@
 package hometree.relay;
 
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies bytes between two data connections. It stops reading from one while the other is not
- * writable or the household is over its rate, so it holds at most two buffers in each direction.
+ * writable or the household is over its rate, so it holds at most three buffers in each direction.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes its channel.
 final class Splice {
   static final int BUFFER_BYTES = 64 << 10;
+
+  /** One unsent buffer does not stop the reading, so a fast stream rarely changes its interests. */
+  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(BUFFER_BYTES, BUFFER_BYTES * 3 / 2);
 
   private final RateLimiter rate;
   private final RelayMetrics metrics;
@@ -40,13 +44,21 @@ final class Splice {
   void attach(Channel channel) {
     End end = new End(channel);
     channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(BUFFER_BYTES));
+    channel.config().setWriteBufferWaterMark(WATER_MARK);
     channel.pipeline().addLast(end);
     ends.add(end);
     if (isClosed) {
       close();
     } else if (ends.size() == 2) {
-      ends.get(0).startForwarding(ends.get(1));
-      ends.get(1).startForwarding(ends.get(0));
+      // On one event loop, a buffer is written as it is read, with no wake-up of another thread.
+      channel.deregister().addListener(_ -> ends.get(0).channel.eventLoop().register(channel).addListener(registration -> {
+        if (registration.isSuccess()) {
+          ends.get(0).startForwarding(ends.get(1));
+          ends.get(1).startForwarding(ends.get(0));
+        } else {
+          close();
+        }
+      }));
     } else {
       channel
           .eventLoop()

@@ -1,5 +1,6 @@
 package hometree.cli.command;
 
+import hometree.relay.FastCurveProvider;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -72,6 +73,7 @@ final class RelayCommand {
           int megabitsPerSecond)
       throws IOException {
     Logging.logToConsole(Level.INFO);
+    FastCurveProvider.install();
     Address listen = Address.parse(listenAddress);
     RelayLimits limits = RelayLimits.ofHousehold(deviceCount, streamCount, megabitsPerSecond);
     try (ShutdownSignal shutdownSignal = new ShutdownSignal();

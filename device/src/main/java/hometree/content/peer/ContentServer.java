@@ -31,22 +31,8 @@ public final class ContentServer implements AutoCloseable {
     ServerSession session = new ServerSession(device, new FrameChannel(stream), provider, throttle);
     try (stream) {
       if (tryAddSession(session) && !closed) {
-        // A disk that is spinning up blocks the session's thread, so this one sends the heartbeats.
-        CountDownLatch sessionEnd = new CountDownLatch(1);
-        SystemTaskRunner.BLOCKING_EXECUTOR.execute(() -> {
-          try {
-            session.run();
-          } finally {
-            sessionEnd.countDown();
-          }
-        });
-        while (!sessionEnd.await(Protocol.HEARTBEAT_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
-          session.sendHeartbeatIfBusy();
-          session.awaitBusy();
-        }
+        session.run();
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     } finally {
       sessions.remove(session);
     }

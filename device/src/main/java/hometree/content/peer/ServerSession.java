@@ -1,5 +1,6 @@
 package hometree.content.peer;
 
+import hometree.runtime.SystemTaskRunner;
 import hometree.codec.ByteReader;
 import hometree.codec.MalformedDataException;
 import hometree.content.ChunkReader;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The server side of one content stream. One thread runs it, and another sends its heartbeats. */
+/** The server side of one content stream. One thread runs it. */
 final class ServerSession {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSession.class);
 
@@ -38,7 +39,7 @@ final class ServerSession {
 
   // Guarded by this, as are writes to the channel.
   private boolean busy;
-  private boolean finished;
+  private boolean isHeartbeatScheduled;
 
   ServerSession(
       DeviceId device, FrameChannel channel, ContentProvider provider, ContentThrottle throttle) {
@@ -63,11 +64,11 @@ final class ServerSession {
     } finally {
       channel.close();
       closeFile();
-      markFinished();
+      markIdle();
     }
   }
 
-  synchronized void sendHeartbeatIfBusy() {
+  private synchronized void sendHeartbeatIfBusy() {
     try {
       if (busy) {
         sendFrame(FrameType.HEARTBEAT, new byte[0]);
@@ -77,11 +78,18 @@ final class ServerSession {
     }
   }
 
-  /** Blocks while the stream is idle, so that it costs no periodic wake-ups. */
-  synchronized void awaitBusy() throws InterruptedException {
-    while (!busy && !finished) {
-      wait();
+  /** A disk that is spinning up blocks the session's thread, so a timer sends the heartbeats. */
+  private synchronized void scheduleHeartbeat() {
+    if (busy && !isHeartbeatScheduled) {
+      isHeartbeatScheduled = true;
+      SystemTaskRunner.executeAfter(Protocol.HEARTBEAT_INTERVAL, this::sendScheduledHeartbeat);
     }
+  }
+
+  private synchronized void sendScheduledHeartbeat() {
+    isHeartbeatScheduled = false;
+    sendHeartbeatIfBusy();
+    scheduleHeartbeat();
   }
 
   /** Returns for how long the session has been waiting for its client, or -1 while it works. */
@@ -189,17 +197,12 @@ final class ServerSession {
   private synchronized void markBusy() {
     busy = true;
     idleSinceNanos = null;
-    notifyAll();
+    scheduleHeartbeat();
   }
 
   private synchronized void markIdle() {
     busy = false;
     idleSinceNanos = System.nanoTime();
-  }
-
-  private synchronized void markFinished() {
-    finished = true;
-    notifyAll();
   }
 
   private synchronized void sendRun(ChunkRun run) throws IOException {

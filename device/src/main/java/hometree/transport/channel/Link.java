@@ -1,5 +1,9 @@
 package hometree.transport.channel;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import hometree.model.DeviceId;
 import hometree.sync.peer.Message.Ping;
 import hometree.sync.peer.MessageCodec;
@@ -16,12 +20,11 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A connection that carries replication frames, with one reader and one writer thread. */
+/** A connection that carries replication frames, with one reader thread. It has a writer only while frames are queued. */
 public final class Link implements PeerLink {
   /** Replication's credit keeps the queue far below this, unless the peer has stopped reading. */
   private static final long MAX_QUEUED_BYTES = 4L * MAX_FRAME_BYTES;
 
-  private static final byte[] END_OF_QUEUE = {};
 
   private static final long PING_INTERVAL_NANOS = Duration.ofMillis(90).toNanos();
 
@@ -29,7 +32,9 @@ public final class Link implements PeerLink {
   private final long id;
   private final long runId;
   private final AtomicLong frameBytes;
-  private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>();
+  private final Queue<byte[]> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isWriting = new AtomicBoolean();
+  private volatile @Nullable Executor writeExecutor;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
   private final long startNanos = System.nanoTime();
@@ -57,6 +62,7 @@ public final class Link implements PeerLink {
       close("more than " + MAX_QUEUED_BYTES + " bytes are waiting for the peer to read them");
     } else if (closeReason.get() == null) {
       queue.add(frame);
+ requestWrite();
     }
   }
 
@@ -93,7 +99,6 @@ public final class Link implements PeerLink {
     if (closeReason.compareAndSet(null, reason)) {
       connection.close();
       queue.clear();
-      queue.add(END_OF_QUEUE);
     }
   }
 
@@ -151,18 +156,31 @@ public final class Link implements PeerLink {
     }
   }
 
-  /** Writes queued frames until the link closes. Frames queued together share a TLS record. */
-  @SuppressWarnings("ReferenceEquality") // END_OF_QUEUE is a sentinel.
-  public void runWriter() {
+  /** Lets {@code executor} write the queued frames, and all later ones. */
+  public void startWriting(Executor executor) {
+    writeExecutor = executor;
+    requestWrite();
+  }
+
+  private void requestWrite() {
+    Executor executor = writeExecutor;
+    if (executor != null && isWriting.compareAndSet(false, true)) {
+      executor.execute(this::writeFrames);
+    }
+  }
+
+  /** Frames queued together share a TLS record. */
+  private void writeFrames() {
     try {
-      for (byte[] frame = queue.take(); frame != END_OF_QUEUE; frame = queue.take()) {
-        connection.bufferFrame(frame);
-        queuedBytes.addAndGet(-frame.length);
-        if (queue.isEmpty()) {
-          connection.flush();
+      do {
+        for (byte[] frame = queue.poll(); frame != null; frame = queue.poll()) {
+          connection.bufferFrame(frame);
+          queuedBytes.addAndGet(-frame.length);
         }
-      }
-    } catch (IOException | InterruptedException e) {
+        connection.flush();
+        isWriting.set(false);
+      } while (!queue.isEmpty() && isWriting.compareAndSet(false, true));
+    } catch (IOException e) {
       close(String.valueOf(e.getMessage()));
     }
   }
