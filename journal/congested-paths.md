@@ -18,7 +18,7 @@ Twelve concurrent reads of 40 KB at 256 kbit/s (`cases/sync/congested_owner_serv
 | Dial-back raced after 150 ms, and other routes after 400 ms | 24 of 48, from 3 s on | 38 to 69 s |
 | A route that has carried a stream is not raced, and the cheapest keeps its rank 0.6 s longer | 13 of 72 | 42 to 70 s |
 | No probes while a neighbor's bytes arrive | 3 of 36, all at the 60 s deadline | 62 to 73 s |
-| Datagram probes | 0 of 12 | 20 s |
+| Datagram probes | 0 of 120 | 20 to 23 s |
 
 ## Options
 
@@ -54,3 +54,8 @@ A black hole does not demote its route by itself, because a path with a clamped 
 
 A read from an owner that had just been restored was once refused after 11 s. Five restores under 4,639 reads did not repeat it: the slowest refusal took 1.85 s. One late path was found by reading: an owner that did not know the reader
 held each stream's hello for 3 s, waiting for its member record, and only then said that it was behind. A stream now waits 0.3 s. Whether that was the cause is unknown.
+
+## Still open
+
+A check of four devices under overlapping faults (partitions into a line, flapping links, 256 kbit/s, black holes, restores) makes about 650 reads in a run. Before the probes, two runs had 4 and 3 refusals later than 3 s, of up to 8.2 s.
+With them, seven runs on successive versions had 2, 1, 5, 1, 1, 1 and 1, at a load of 40 to 160 on 32 cores. The last three took 3.1, 3.2 and 3.7 s. Two of them met two faults at once. The third met a partition into a line alone, and its cause was not found.

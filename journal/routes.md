@@ -39,6 +39,30 @@ Each stream stays a connection of its own; [dial-back](dial-back.md) compares th
 - **Advertisements were always throttled to one per 100 ms**, so a new link's changes could arrive before its routes, and a file that was just listed was refused. One that adds a device is now sent at once.
 - **Idle traffic** was 0.91 MB an hour at first: ICMP errors for UDP probes 0.36, the probes 0.20, discovery 0.19, the link and two relays 0.12. Searching as one of a group of six while away leaves 0.27.
 
+## Large reads under loss
+
+At 300 ms, 2% loss and 5 Mbit/s, a round trip has about three losses, so each response waits for a retransmission and the window must cover two to three round trips. Once a queue had ended its slow start, it grew by 3% per round trip.
+It now grows by half when a response is late by over half a round trip and the probes show no queue. 6 MiB through a relay, old and new side by side on a busy machine, with TCP at 12.3 to 15.2 s:
+
+| Before | After |
+|---|---|
+| 16.9, 18.2, 22.4, 23.0, 27.6, 32.7 s | 14.2, 14.2, 15.1, 15.1, 15.8, 16.1 s |
+
+That is 80 to 88% of TCP in five runs, against T12's 90%. The rest is the open, one round trip, and a slow start that begins at 32 KiB and doubles once per delayed response. The first attempt is under [What failed](#what-failed).
+
+## A backlog from away
+
+T19 allows TCP + 1 s + four round trips. At 100 ms that is 2.15 s, and a relayed backlog takes 1.8 to 2.0 s. At 300 ms with loss it is 4.4 to 5.1 s, against 4.9 to 5.3 s, a miss of up to 0.7 s.
+The link takes 2.0 to 2.1 s of that: three round trips to register (TCP, TLS, the token) and three to call (TCP, TLS, the hellos). TCP's own copy pays one. Opening the call's TCP connection during the registration would save one, at the cost of an unused connection for each device of a restarted relay; it was not built.
+
+## Threads
+
+A link had a reader and a writer, and a served stream a second thread for its heartbeats. The writer now exists only while frames are queued, and a timer sends the heartbeats. An idle device with three links and two processors went from 51 to 48 threads.
+Each further link costs one. About 20 belong to the JVM.
+
+An idle device still used 1.4% of a core two minutes after its start, without an AOT cache and at a load of 60 to 90, against T11's 0.2%: 0.5 in the jobs that run every 2 s, 0.5 in compiling them, and 0.2 in the timer.
+In a CPU profile, 28% of the jobs' samples were a volume's probe, and 15% a status that the LAN listener built to read one flag, which is gone. 0.2% allows about 500 wake-ups a minute on that machine, and there are 2,400, so it needs events in place of the polls.
+
 ## A link that suddenly collapses
 
 See [congested paths](congested-paths.md).

@@ -22,7 +22,10 @@ public record RelayLimits(
   /** Twice the heap that a registration was measured to take. */
   private static final long HEAP_BYTES_PER_DEVICE = 16 << 10;
 
-  /** A stream's six buffers, and some slack. They are outside the heap, where the JVM sets the same limit. */
+  /**
+   * A stream's six buffers, and some slack. They are outside the heap, where the JVM sets the same
+   * limit.
+   */
   private static final long BUFFER_BYTES_PER_STREAM = 8L * Splice.BUFFER_BYTES;
 
   public RelayLimits {

@@ -1,6 +1,5 @@
 package hometree.relay;
 
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -8,11 +7,14 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +27,14 @@ final class Splice {
   static final int BUFFER_BYTES = 64 << 10;
 
   /** One unsent buffer does not stop the reading, so a fast stream rarely changes its interests. */
-  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(BUFFER_BYTES, BUFFER_BYTES * 3 / 2);
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(BUFFER_BYTES, BUFFER_BYTES * 3 / 2);
 
   private final RateLimiter rate;
   private final RelayMetrics metrics;
   private final Consumer<Splice> endListener;
   private final List<End> ends = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isJoined = new AtomicBoolean();
   private volatile boolean isClosed;
 
   /** {@code endListener} runs at least once, when no connection of the splice is open any more. */
@@ -50,15 +54,11 @@ final class Splice {
     if (isClosed) {
       close();
     } else if (ends.size() == 2) {
-      // On one event loop, a buffer is written as it is read, with no wake-up of another thread.
-      channel.deregister().addListener(_ -> ends.get(0).channel.eventLoop().register(channel).addListener(registration -> {
-        if (registration.isSuccess()) {
-          ends.get(0).startForwarding(ends.get(1));
-          ends.get(1).startForwarding(ends.get(0));
-        } else {
-          close();
-        }
-      }));
+      // Callers and callees tend to alternate between the loops, so either may be the one to stay.
+      int index = ThreadLocalRandom.current().nextInt(2);
+      if (isJoined.compareAndSet(false, true)) {
+        joinEnds(ends.get(index), ends.get(1 - index));
+      }
     } else {
       channel
           .eventLoop()
@@ -72,6 +72,24 @@ final class Splice {
   void close() {
     isClosed = true;
     ends.forEach(end -> end.channel.close());
+  }
+
+  /** On one event loop, a buffer is written as it is read, with no wake-up of another thread. */
+  private void joinEnds(End moved, End staying) {
+    ChannelFutureListener startListener =
+        registration -> {
+          if (registration.isSuccess()) {
+            moved.startForwarding(staying);
+            staying.startForwarding(moved);
+          } else {
+            close();
+          }
+        };
+    moved
+        .channel
+        .deregister()
+        .addListener(
+            _ -> staying.channel.eventLoop().register(moved.channel).addListener(startListener));
   }
 
   private void closeUnlessAnswered() {

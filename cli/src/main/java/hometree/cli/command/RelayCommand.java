@@ -1,6 +1,5 @@
 package hometree.cli.command;
 
-import hometree.relay.FastCurveProvider;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +8,7 @@ import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
 import hometree.cli.output.Logging;
 import hometree.cli.output.Table;
+import hometree.relay.FastCurveProvider;
 import hometree.relay.MetricsServer;
 import hometree.relay.RelayHome;
 import hometree.relay.RelayLimits;

@@ -8,8 +8,6 @@ import hometree.runtime.SystemTaskRunner;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 
 /** Runs a {@link ServerSession} for each inbound stream. Thread-safe. */
 public final class ContentServer implements AutoCloseable {

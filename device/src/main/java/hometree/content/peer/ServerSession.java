@@ -1,6 +1,5 @@
 package hometree.content.peer;
 
-import hometree.runtime.SystemTaskRunner;
 import hometree.codec.ByteReader;
 import hometree.codec.MalformedDataException;
 import hometree.content.ChunkReader;
@@ -14,6 +13,7 @@ import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.runtime.SystemTaskRunner;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Arrays;

@@ -1,9 +1,5 @@
 package hometree.transport.channel;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import hometree.model.DeviceId;
 import hometree.sync.peer.Message.Ping;
 import hometree.sync.peer.MessageCodec;
@@ -13,18 +9,22 @@ import hometree.transport.route.Route;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A connection that carries replication frames, with one reader thread. It has a writer only while frames are queued. */
+/**
+ * A connection that carries replication frames, with one reader thread. It has a writer only while
+ * frames are queued.
+ */
 public final class Link implements PeerLink {
   /** Replication's credit keeps the queue far below this, unless the peer has stopped reading. */
   private static final long MAX_QUEUED_BYTES = 4L * MAX_FRAME_BYTES;
-
 
   private static final long PING_INTERVAL_NANOS = Duration.ofMillis(90).toNanos();
 
@@ -62,7 +62,7 @@ public final class Link implements PeerLink {
       close("more than " + MAX_QUEUED_BYTES + " bytes are waiting for the peer to read them");
     } else if (closeReason.get() == null) {
       queue.add(frame);
- requestWrite();
+      requestWrite();
     }
   }
 
