@@ -13,6 +13,7 @@ import hometree.model.Member;
 import hometree.model.RecordKey;
 import hometree.replica.Replica;
 import hometree.runtime.Scheduler;
+import hometree.runtime.SystemTaskRunner;
 import hometree.store.MemoryKeyValueStore;
 import hometree.sync.PeerSession;
 import hometree.sync.SyncEngine;
@@ -212,7 +213,7 @@ public final class ContentHousehold implements AutoCloseable {
         boolean isDropped =
             target.droppedStreamCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
         if (!target.frozen && !target.receivesNothing && !isStalled && !isDropped) {
-          Thread.startVirtualThread(
+          SystemTaskRunner.BLOCKING_EXECUTOR.execute(
               () -> target.content.serveStream(replica.getDeviceId(), server));
         }
         return client;
