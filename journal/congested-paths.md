@@ -58,4 +58,5 @@ held each stream's hello for 3 s, waiting for its member record, and only then s
 ## Still open
 
 A check of four devices under overlapping faults (partitions into a line, flapping links, 256 kbit/s, black holes, restores) makes about 650 reads in a run. Before the probes, two runs had 4 and 3 refusals later than 3 s, of up to 8.2 s.
-With them, seven runs on successive versions had 2, 1, 5, 1, 1, 1 and 1, at a load of 40 to 160 on 32 cores. The last three took 3.1, 3.2 and 3.7 s. Two of them met two faults at once. The third met a partition into a line alone, and its cause was not found.
+With them, nine runs on successive versions had 2, 1, 5, 1, 1, 1, 1, 0 and 1, at a load of 40 to 160 on 32 cores. The cause of these is not found.
+The pattern that recurs is a reader that has just restarted, and whose new link opens while the owner's is congested: 3.2 to 7.0 s. One refusal, after 3.7 s, met a partition into a line alone.

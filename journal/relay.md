@@ -41,4 +41,19 @@ A test does not fail while any data connection receives bytes, because a saturat
 Netty's NIO transport copies each byte through user space. Its epoll transport can splice, but needs a native library for each platform and does not report the bytes for the rate limit as they pass; it was not tried.
 Larger buffers would lower the number of streams that fit in memory.
 
-At 4.9 ms, 100,000 devices need about four minutes on two cores. The JDK's Ed25519 and X25519 are the suspected cost; it was not profiled. Putting Bouncy Castle's provider first made every handshake fail, and was not pursued.
+At 4.9 ms, 100,000 devices need about four minutes on two cores. T20 allows 1.2 ms.
+
+## Two attempts at T20
+
+At a load of 40 to 130, so only figures of one row compare.
+
+| Change | Before | After | Syncthing's relay |
+|---|---|---|---|
+| Both ends of a splice on one event loop, and a write limit above one buffer. MB per CPU-second, three alternating runs | 477–708 | 575–860 | 596–1,406 |
+| The same with the loop chosen at random; three concurrent pairs | 492–754 | 662–1,399 | Not run |
+| Bouncy Castle's Ed25519 and X25519. CPU per registration of 9,800, the same pairs | 8.3–9.8 ms | 6.6–7.2 ms | Not measured |
+
+Moving the callee to the caller's loop put every stream on one core, because the two alternate between the loops. Putting Bouncy Castle's whole provider first made every handshake fail; three of its services alone work.
+
+We had expected the curves to be most of a registration. After the change they are 15% of the Java samples, the rest of the JDK's TLS engine 45%, and Netty and the three TCP connections most of the remainder. In runs of this size the JIT compiler is included.
+T20's 1.2 ms needs a cheaper handshake than the JDK's, and a test of the relay that opens no connections. Both targets remain missed: the throughput is about 80% of Syncthing's.
