@@ -9,6 +9,11 @@ public final class LongColumn extends PagedColumn {
   /** Returns the value at {@code index}, which must not exceed the greatest index written. */
   public long get(int index) {
     pageList.verifyByte(index >>> shift, (index & mask) << 3);
+    return getUnverified(index);
+  }
+
+  /** As {@link #get}, for a caller that verifies the value by other means than its block. */
+  public long getUnverified(int index) {
     return pages[index >>> shift].getLong((index & mask) << 3);
   }
 

@@ -27,13 +27,20 @@ public final class NameSignatures {
     int previous = 0;
     for (int index = 0; index < length; index++) {
       int value = text[index] & 0xff;
-      if (value >= 0x80 || (value >= 'a' && value <= 'z') || (value >= '0' && value <= '9')) {
+      if (isIndexed(value)) {
         int pair = previous << Byte.SIZE | value;
         signature |= previous == 0 ? 0 : 1L << ((pair * 0x9E37_79B9) >>> 26);
         previous = value;
       }
     }
     return signature;
+  }
+
+  /** Returns false for ASCII punctuation, which a search may ignore. */
+  static boolean isIndexed(int byteValue) {
+    return byteValue >= 0x80
+        || (byteValue >= 'a' && byteValue <= 'z')
+        || (byteValue >= '0' && byteValue <= '9');
   }
 
   public SegmentColumn getColumn() {

@@ -33,6 +33,7 @@ public final class RowColumns {
   private final LongColumn namedWords;
   private final LongColumn structureWords;
   private final NameSignatures signatures;
+  private final NameTrigrams trigrams;
   private final ReentrantLock extensionLock = new ReentrantLock();
 
   /**
@@ -53,6 +54,11 @@ public final class RowColumns {
     namedWords = columns.openLongColumn(1);
     structureWords = columns.openLongColumn(1);
     signatures = new NameSignatures(table, this);
+    trigrams = new NameTrigrams(table, this);
+  }
+
+  public NameTrigrams getTrigrams() {
+    return trigrams;
   }
 
   public NameSignatures getSignatures() {

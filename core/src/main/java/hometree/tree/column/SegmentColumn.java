@@ -50,6 +50,15 @@ public final class SegmentColumn {
     return columns.getRowCount() >>> segmentShift;
   }
 
+  public boolean isEmpty(int segment) {
+    return starts[segment] == starts[segment + 1];
+  }
+
+  /** As {@link #getWord}, for a caller that verifies the word by other means. */
+  public long getUnverifiedWord(int segment, int index) {
+    return words.getUnverified(starts[segment] + index);
+  }
+
   public long getWord(int segment, int index) {
     return words.get(starts[segment] + index);
   }

@@ -6,9 +6,11 @@ import hometree.index.ReplicaSnapshot;
 import hometree.tree.order.RowSelection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -20,6 +22,9 @@ import org.roaringbitmap.RoaringBitmap;
  * copy</i> unless its device is retired or another member stands for its storage.
  */
 public final class CopyGroups {
+
+  /** A lookup in a compressed bitmap costs about as much as decompressing this many rows. */
+  private static final int ROWS_PER_LOOKUP = 1024;
 
   final GroupingContext context;
 
@@ -81,8 +86,11 @@ public final class CopyGroups {
 
   /** Returns {@code rows} without those to which another of them in the same group is preferred. */
   public RoaringBitmap selectPreferredRows(RoaringBitmap rows) {
-    long[] words = BitSetUtil.toLongArray(rows);
-    return RowSelection.selectRows(rows, executor, () -> new PreferredRowSelector(links, words));
+    IntPredicate isMember =
+        rows.cardinalityExceeds(getSnapshot().getRowCount() / ROWS_PER_LOOKUP)
+            ? BitSet.valueOf(BitSetUtil.toLongArray(rows))::get
+            : rows::contains;
+    return RowSelection.selectRows(rows, executor, () -> new PreferredRowSelector(links, isMember));
   }
 
   public boolean isGrouped(int row) {

@@ -2,6 +2,7 @@ package hometree.tree.copies;
 
 import hometree.index.RecordTable;
 import hometree.tree.order.RowSelection;
+import java.util.function.IntPredicate;
 
 /**
  * Rejects the rows of a set to which another of its rows is preferred. Each walk ends at the
@@ -10,15 +11,14 @@ import hometree.tree.order.RowSelection;
  */
 final class PreferredRowSelector implements RowSelection.BatchFilter {
   private final RowMap links;
-  private final long[] words;
+  private final IntPredicate isMember;
   private final int[] batchIndexes = new int[RowSelection.BATCH_ROWS];
   private final int[] currentRows = new int[RowSelection.BATCH_ROWS];
   private final long[] currentLinks = new long[RowSelection.BATCH_ROWS];
 
-  /** {@code words} is the bitmap of the set. */
-  PreferredRowSelector(RowMap links, long[] words) {
+  PreferredRowSelector(RowMap links, IntPredicate isMember) {
     this.links = links;
-    this.words = words;
+    this.isMember = isMember;
   }
 
   @Override
@@ -53,8 +53,7 @@ final class PreferredRowSelector implements RowSelection.BatchFilter {
       }
 
       int previous = GroupLinks.getPreviousRow(link);
-      if (previous / Long.SIZE < words.length
-          && (words[previous / Long.SIZE] >>> previous & 1) != 0) {
+      if (isMember.test(previous)) {
         rows[batchIndexes[index]] = RecordTable.NONE;
       } else {
         batchIndexes[openCount] = batchIndexes[index];

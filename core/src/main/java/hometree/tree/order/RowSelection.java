@@ -4,8 +4,8 @@ import hometree.tree.column.ParallelBlocks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.ArrayContainer;
 import org.roaringbitmap.Container;
 import org.roaringbitmap.ContainerBatchIterator;
@@ -26,6 +26,19 @@ public final class RowSelection {
      * Moves the accepted among the first {@code length} of {@code rows} to its start; counts them.
      */
     int filterBatch(int[] rows, int length);
+  }
+
+  /** Computes the words of a bitmap. Each instance is used by one thread. */
+  @FunctionalInterface
+  public interface WordSource {
+    long computeWord(int wordIndex);
+
+    /**
+     * Returns which of the 64 words from {@code firstWordIndex}, a multiple of 64, may not be 0.
+     */
+    default long selectWords(int firstWordIndex) {
+      return -1L;
+    }
   }
 
   private RowSelection() {}
@@ -70,30 +83,44 @@ public final class RowSelection {
    * function of {@code functionFactory} per thread.
    */
   public static RoaringBitmap collectWords(
-      int fromRow, int toRow, Executor executor, Supplier<IntToLongFunction> functionFactory) {
-    Container[] containers = new Container[(toRow >>> Character.SIZE) + 1];
+      int fromRow, int toRow, Executor executor, Supplier<WordSource> functionFactory) {
+    @Nullable Container[] containers = new Container[(toRow >>> Character.SIZE) + 1];
     ParallelBlocks.processRange(
         executor,
         fromRow,
         toRow,
         1 << Character.SIZE,
         () -> {
-          IntToLongFunction getWord = functionFactory.get();
-          return (from, to) -> {
-            long[] words = new long[Bitmaps.WORDS_PER_CONTAINER];
-            for (int index = from >>> 6; index <= (to - 1) >>> 6; index++) {
-              words[index & (words.length - 1)] = getWord.applyAsLong(index);
-            }
-            containers[from >>> Character.SIZE] = Bitmaps.createContainer(words);
-          };
+          WordSource source = functionFactory.get();
+          return (from, to) ->
+              containers[from >>> Character.SIZE] =
+                  computeContainer(source, from >>> 6, (to - 1) >>> 6);
         });
     RoaringBitmap rows = new RoaringBitmap();
     for (int key = 0; key < containers.length; key++) {
-      if (containers[key] != null && !containers[key].isEmpty()) {
-        rows.append((char) key, containers[key]);
+      Container container = containers[key];
+      if (container != null) {
+        rows.append((char) key, container);
       }
     }
     return rows;
+  }
+
+  /** Returns null if the words from {@code firstIndex} to {@code lastIndex} are all 0. */
+  private static @Nullable Container computeContainer(
+      WordSource source, int firstIndex, int lastIndex) {
+    long[] words = null;
+    for (int start = firstIndex & -Long.SIZE; start <= lastIndex; start += Long.SIZE) {
+      for (long rest = source.selectWords(start); rest != 0; rest &= rest - 1) {
+        int index = start + Long.numberOfTrailingZeros(rest);
+        long word = index < firstIndex || index > lastIndex ? 0 : source.computeWord(index);
+        if (word != 0) {
+          words = words == null ? new long[Bitmaps.WORDS_PER_CONTAINER] : words;
+          words[index & (words.length - 1)] = word;
+        }
+      }
+    }
+    return words == null ? null : Bitmaps.createContainer(words);
   }
 
   private static Container filterContainer(

@@ -126,6 +126,7 @@ public final class Segments {
         byModified.getColumn(),
         byTaken.getColumn(),
         bySize.getColumn(),
-        columns.getSignatures().getColumn());
+        columns.getSignatures().getColumn(),
+        columns.getTrigrams().getColumn());
   }
 }

@@ -3,12 +3,12 @@ package hometree.tree.rule;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.tree.column.NameBuffer;
+import hometree.tree.column.NameTrigrams;
 import hometree.tree.column.Names;
 import hometree.tree.column.ParallelBlocks;
 import hometree.tree.column.RowColumns;
 import hometree.tree.rule.Expression.Pattern;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
@@ -16,19 +16,19 @@ import java.util.function.IntPredicate;
  * Matches the entries below the directories that have a text as whole words of their name. It
  * descends from those directories, which are few, instead of climbing from every file. Thread-safe.
  */
-final class AncestorFilter implements RowFilter {
+final class AncestorFilter {
   private final ReplicaSnapshot snapshot;
   private final RowColumns columns;
   private final DirectoryResolver resolver;
-  private final AtomicLongArray matchingWords;
-  private final AtomicLongArray visitedWords;
+  private final RowSetFilter matchingRows;
+  private final RowSetFilter visitedRows;
 
   private AncestorFilter(ReplicaSnapshot snapshot, RowColumns columns, DirectoryResolver resolver) {
     this.snapshot = snapshot;
     this.columns = columns;
     this.resolver = resolver;
-    this.matchingWords = new AtomicLongArray(Math.ceilDiv(snapshot.getRowCount(), Long.SIZE));
-    this.visitedWords = new AtomicLongArray(matchingWords.length());
+    matchingRows = new RowSetFilter(snapshot.getRowCount());
+    visitedRows = new RowSetFilter(snapshot.getRowCount());
   }
 
   static RowFilter prepareFullScan(
@@ -36,7 +36,7 @@ final class AncestorFilter implements RowFilter {
     AncestorFilter filter = new AncestorFilter(snapshot, columns, resolver);
     ParallelBlocks.processRange(
         columns.getExecutor(), 0, snapshot.getRowCount(), () -> filter.new Marker(term));
-    return filter;
+    return filter.matchingRows;
   }
 
   /** Returns a test, for one thread, of whether a row's name has the words of {@code term}. */
@@ -53,16 +53,6 @@ final class AncestorFilter implements RowFilter {
       return glob.matchesSuffix(start, buffer.getBytes(), 0, length + 1)
           && substring.matchesText(Names.decodeName(table.readData(row)));
     };
-  }
-
-  @Override
-  public long filterWord(int firstRow, long candidates) {
-    return candidates & matchingWords.get(firstRow / Long.SIZE);
-  }
-
-  /** Returns the previous value of the word. */
-  private static long setBits(AtomicLongArray words, int wordIndex, long bits) {
-    return words.getAndAccumulate(wordIndex, bits, (left, right) -> left | right);
   }
 
   /** Marks subtrees. Siblings are mostly adjacent rows, so it writes a word at a time. */
@@ -83,24 +73,31 @@ final class AncestorFilter implements RowFilter {
 
     @Override
     public void processBlock(int from, int to) {
-      for (int firstRow = from; firstRow < to; firstRow += Long.SIZE) {
-        for (long rest = findCandidates(firstRow, to); rest != 0; rest &= rest - 1) {
-          int row = firstRow + Long.numberOfTrailingZeros(rest);
-          // A deleted directory is shown while it has live descendants.
-          if (nameTest.test(row)
-              && snapshot.findRow(table.getRecord(row)) == row
-              && resolver.isNameVisible(table.getRecord(row))) {
-            markSubtree(row);
-          }
+      for (int maskRow = from; maskRow < to; maskRow += NameTrigrams.ROWS_PER_MASK) {
+        for (long words = substringFilter.selectWords(maskRow); words != 0; words &= words - 1) {
+          int firstRow = maskRow + Long.SIZE * Long.numberOfTrailingZeros(words);
+          markDirectories(firstRow, firstRow < to ? findCandidates(firstRow, to) : 0);
         }
       }
-      setBits(matchingWords, wordIndex, bits);
+      matchingRows.addWord(wordIndex, bits);
+    }
+
+    private void markDirectories(int firstRow, long candidates) {
+      for (long rest = candidates; rest != 0; rest &= rest - 1) {
+        int row = firstRow + Long.numberOfTrailingZeros(rest);
+        // A deleted directory is shown while it has live descendants.
+        if (nameTest.test(row)
+            && snapshot.findRow(table.getRecord(row)) == row
+            && resolver.isNameVisible(table.getRecord(row))) {
+          markSubtree(row);
+        }
+      }
     }
 
     @Override
     public void accept(int row) {
       if (row / Long.SIZE != wordIndex) {
-        setBits(matchingWords, wordIndex, bits);
+        matchingRows.addWord(wordIndex, bits);
         wordIndex = row / Long.SIZE;
         bits = 0;
       }
@@ -123,7 +120,7 @@ final class AncestorFilter implements RowFilter {
       pendingRows.add(rootRow);
       while (!pendingRows.isEmpty()) {
         int row = pendingRows.popInt();
-        if ((setBits(visitedWords, row / Long.SIZE, 1L << row) >>> row & 1) == 0) {
+        if (visitedRows.addRow(row)) {
           container = table.getRecord(row);
           resolver.forEachChild(container, this);
         }

@@ -53,9 +53,11 @@ final class ColumnFilters {
     long[] initialState = glob.getInitialState();
     NameSignatures signatures = columns.getSignatures();
     long signature = glob.computeSignature();
+    int[] buckets = glob.listTrigramBuckets();
     return RowFilter.ofAll(
-        (firstRow, candidates) -> signatures.filterWord(firstRow, candidates, signature),
-        new NameFilter(columns, glob, glob.getLongestLiteral(), _ -> initialState));
+            (firstRow, candidates) -> signatures.filterWord(firstRow, candidates, signature),
+            new NameFilter(columns, glob, glob.getLongestLiteral(), _ -> initialState))
+        .skippingWords(firstRow -> columns.getTrigrams().selectWords(firstRow, buckets));
   }
 
   private static RowFilter createCodeFilter(RowColumns columns, byte[] isMatchByCode) {

@@ -21,16 +21,14 @@ final class CopyFilter implements RowFilter {
   /** Returns a thread-safe filter of {@code records} and their copies, prepared for a full scan. */
   static RowFilter createGroupFilter(CopyGroups groups, RoaringBitmap records) {
     ReplicaSnapshot snapshot = groups.getSnapshot();
-    long[] words = new long[Math.ceilDiv(snapshot.getRowCount(), Long.SIZE)];
+    RowSetFilter rows = new RowSetFilter(snapshot.getRowCount());
     records.forEach((int record) -> {
       int row = snapshot.findRow(record);
-      if (row != RecordTable.NONE && (words[row / Long.SIZE] >>> row & 1) == 0) {
-        for (int member : groups.getMembers(row)) {
-          words[member / Long.SIZE] |= 1L << member;
-        }
+      if (row != RecordTable.NONE && rows.addRow(row)) {
+        Arrays.stream(groups.getMembers(row)).forEach(rows::addRow);
       }
     });
-    return (firstRow, candidates) -> candidates & words[firstRow / Long.SIZE];
+    return rows;
   }
 
   @Override

@@ -289,7 +289,7 @@ final class FilterCompiler {
 
   private synchronized RowFilter getRecordFilter(RoaringBitmap records) {
     if (records.isEmpty()) {
-      return (_, _) -> 0;
+      return RowFilter.ofNone();
     }
     return isFullScan
         ? recordFilters.computeIfAbsent(

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.tree.column.NameBuffer;
 import hometree.tree.column.NameSignatures;
+import hometree.tree.column.NameTrigrams;
 import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
 import hometree.tree.column.SearchFolding;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -192,6 +195,16 @@ public final class Glob {
       signature |= NameSignatures.computeSignature(bytes, bytes.length);
     }
     return signature;
+  }
+
+  /** Returns buckets of {@link NameTrigrams} that every matching text has. */
+  int[] listTrigramBuckets() {
+    IntSet buckets = new IntOpenHashSet();
+    for (String literal : matching == Matching.EXACT ? List.<String>of() : literals) {
+      byte[] bytes = literal.getBytes(UTF_8);
+      NameTrigrams.forEachBucket(bytes, bytes.length, buckets::add);
+    }
+    return buckets.toIntArray();
   }
 
   /** Returns the literal before the {@code *} that ends the pattern, from its last slash on. */

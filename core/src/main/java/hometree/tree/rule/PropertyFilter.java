@@ -40,14 +40,14 @@ final class PropertyFilter implements RowFilter, IntConsumer {
 
   /** Returns a thread-safe filter of the files among {@code records}, prepared for a full scan. */
   static RowFilter createRecordFilter(ReplicaSnapshot snapshot, RoaringBitmap records) {
-    long[] words = new long[Math.ceilDiv(snapshot.getRowCount(), Long.SIZE)];
+    RowSetFilter rows = new RowSetFilter(snapshot.getRowCount());
     records.forEach((int record) -> {
       int row = snapshot.findRow(record);
       if (row != RecordTable.NONE) {
-        words[row / Long.SIZE] |= 1L << row;
+        rows.addRow(row);
       }
     });
-    return (firstRow, candidates) -> candidates & words[firstRow / Long.SIZE];
+    return rows;
   }
 
   static PropertyFilter createTagFilter(

@@ -69,9 +69,18 @@ public final class RuleEvaluator {
         () -> {
           RowFilter filter =
               Objects.requireNonNullElseGet(firstFilter.getAndSet(null), compiler::createFilter);
-          return wordIndex ->
-              filterWord(
+          return new RowSelection.WordSource() {
+            @Override
+            public long computeWord(int wordIndex) {
+              return filterWord(
                   filter, wordIndex, wordIndex == fromRow / Long.SIZE ? -1L << fromRow : -1L);
+            }
+
+            @Override
+            public long selectWords(int firstWordIndex) {
+              return filter.selectWords(firstWordIndex * Long.SIZE);
+            }
+          };
         });
   }
 
