@@ -60,6 +60,13 @@ final class BlobColumn {
     return value;
   }
 
+  /** Reads the first {@code length} bytes of a value, for a caller that verifies them by a hash. */
+  byte[] readUnverified(int index, int length) {
+    byte[] value = new byte[length];
+    bytes.copy(offsets.getUnverified(index), value, length, /* isVerified= */ false);
+    return value;
+  }
+
   /** Adds value {@code index} to {@code target}. */
   void copyValue(int index, Buffer target) {
     byte[] value = read(index);

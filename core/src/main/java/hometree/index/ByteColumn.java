@@ -35,11 +35,17 @@ final class ByteColumn extends PagedColumn {
   }
 
   void copy(long position, byte[] target, int count) {
+    copy(position, target, count, /* isVerified= */ true);
+  }
+
+  void copy(long position, byte[] target, int count, boolean isVerified) {
     for (int done = 0; done < count; ) {
       int offset = (int) (position + done) & mask;
       int part = Math.min(count - done, mask + 1 - offset);
       int pageIndex = (int) ((position + done) >>> shift);
-      pageList.verifyRange(pageIndex, offset, offset + part);
+      if (isVerified) {
+        pageList.verifyRange(pageIndex, offset, offset + part);
+      }
       pages[pageIndex].get(offset, target, done, part);
       done += part;
     }

@@ -64,12 +64,23 @@ final class PackedColumn {
 
   long get(int index) {
     Layout current = layout;
+    if (index < current.packedCount) {
+      verifyBlock(current, index >>> BLOCK_SHIFT);
+    }
+    return readValue(current, index);
+  }
+
+  /** As {@link #get}, for a caller that verifies the value by other means than its block. */
+  long getUnverified(int index) {
+    return readValue(layout, index);
+  }
+
+  private long readValue(Layout current, int index) {
     int position = index & (BLOCK_SIZE - 1);
     if (index >= current.packedCount) {
       return current.tail[position];
     }
     int block = index >>> BLOCK_SHIFT;
-    verifyBlock(current, block);
     ByteBuffer headers = current.headerPages[block >>> headerShift];
     long location = headers.getLong(getHeaderOffset(block) + Long.BYTES);
     return headers.getLong(getHeaderOffset(block))

@@ -128,6 +128,14 @@ final class RecordCatalog {
     return unpack(keys.get(getSubject(record)));
   }
 
+  /** Returns the key of {@code record}, for a caller that verifies it by a hash. */
+  RecordKey readUnverifiedKey(int record) {
+    long key = keys.getUnverified(record);
+    return key < 0
+        ? new RecordKey(unpack(keys.getUnverified((int) key)), fields.get(getFieldIndex(key)))
+        : new RecordKey(unpack(key), "");
+  }
+
   String getField(int record) {
     long key = keys.get(record);
     return key < 0 ? fields.get(getFieldIndex(key)) : "";

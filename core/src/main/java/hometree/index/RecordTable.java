@@ -3,7 +3,6 @@ package hometree.index;
 import hometree.codec.ByteReader;
 import hometree.model.Body;
 import hometree.model.Id;
-import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -407,7 +407,7 @@ public final class RecordTable {
   }
 
   public Revision readWinner(int row) {
-    return decodeWinner(row, new ByteReader(details.read(row)));
+    return decodeWinner(row, () -> new ByteReader(details.read(row)));
   }
 
   /**
@@ -432,13 +432,14 @@ public final class RecordTable {
   }
 
   /**
-   * Compares {@code row} with the hash of its revision. The getters of single columns do not.
+   * Compares {@code row} with the hash of its revision, and returns that. The getters of single
+   * columns do not.
    *
    * @throws DamagedIndexException if it differs
    */
-  public void verifyRow(int row) {
+  public Revision verifyRow(int row) {
     try {
-      readWinner(row);
+      return readWinner(row);
     } catch (DamagedIndexException e) {
       throw e;
     } catch (RuntimeException e) {
@@ -449,7 +450,7 @@ public final class RecordTable {
   /** Returns the leaves, winner first. */
   public List<Revision> readLeaves(int row) {
     ByteReader reader = new ByteReader(details.read(row));
-    Revision winner = decodeWinner(row, reader);
+    Revision winner = decodeWinner(row, () -> reader);
     if (!reader.hasRemaining()) {
       return List.of(winner);
     }
@@ -464,7 +465,7 @@ public final class RecordTable {
     List<Revision> history = new ArrayList<>();
     for (int next = row; next != NONE && history.size() < limit; next = getPreviousRow(next)) {
       ByteReader reader = new ByteReader(details.read(next));
-      Revision winner = decodeWinner(next, reader);
+      Revision winner = decodeWinner(next, () -> reader);
       (next == row ? leaves : history).add(winner);
       if (reader.hasRemaining()) {
         readRetainedRevisions(row, reader, winner, leaves);
@@ -623,29 +624,59 @@ public final class RecordTable {
     }
   }
 
-  private Revision decodeWinner(int row, ByteReader reader) {
-    int record = getRecord(row);
-    RecordType type = getType(row);
-    Id parent =
-        type == RecordType.PROPERTY ? codec.readId(reader) : getRecordId(getParentRecord(row));
-    Body body =
-        new Body(
-            type,
-            isDeleted(row),
-            parent,
-            readData(row),
-            getSize(row),
-            getModifiedMillis(row),
-            getTakenSeconds(row),
-            decodeContentVersion(row, contentVersions.get(row)));
-    RecordKey key = new RecordKey(getRecordId(record), getField(record));
-    Revision winner = new Revision(key, getRevisionId(row), timestamps.get(row), body);
+  /**
+   * The row's hash covers every value, so this verifies no block. Only a property has details to
+   * read.
+   */
+  private Revision decodeWinner(int row, Supplier<ByteReader> getDetails) {
+    Revision winner;
+    try {
+      winner = decodeUnverifiedWinner(row, getDetails);
+    } catch (RuntimeException e) {
+      throw diagnoseFailure(e);
+    }
     // Writers copy parts of a winner into new changes, which would replicate the damage.
     int hash = RevisionHashes.hashRevision(winner);
-    int stored = (int) revisionHashes.get(row);
-    if (stored != hash && !(stored == (hash & SHORT_HASH_MASK) && isCompactTombstone(row))) {
+    int stored = (int) revisionHashes.getUnverified(row);
+    if (stored != hash && !(stored == (hash & SHORT_HASH_MASK) && verifyCompactTombstone(row))) {
       throw reportDamage("row " + row + " does not match its hash");
     }
     return winner;
+  }
+
+  /** Returns {@link #isCompactTombstone}, after verifying the blocks that its short hash cannot replace. */
+  private boolean verifyCompactTombstone(int row) {
+    listPackedColumns().forEach(column -> column.get(row));
+    var _ = getRecordId(getRecord(row));
+    var _ = getRecordId(getParentRecord(row));
+    return isCompactTombstone(row);
+  }
+
+  private Revision decodeUnverifiedWinner(int row, Supplier<ByteReader> getDetails) {
+    // The loads that depend on no other come first, so that their cache misses overlap.
+    int rowFlags = (int) flags.getUnverified(row);
+    int record = (int) records.getUnverified(row);
+    int parentRecord = (int) parentRecords.getUnverified(row);
+    long revision = revisions.getUnverified(row);
+    long version = contentVersions.getUnverified(row);
+    long timestamp = timestamps.getUnverified(row);
+    long size = sizes.getUnverified(row);
+    long modifiedMillis = modifiedTimes.getUnverified(row);
+    long takenSeconds = encodeTaken(takenTimes.getUnverified(row));
+    RecordType type = RecordType.fromCode(rowFlags & TYPE_MASK);
+    Body body =
+        new Body(
+            type,
+            (rowFlags & DELETED) != 0,
+            type == RecordType.PROPERTY
+                ? codec.readId(getDetails.get())
+                : catalog.readUnverifiedKey(parentRecord).subject(),
+            data.readUnverified(row, rowFlags >>> DATA_LENGTH_SHIFT),
+            size,
+            modifiedMillis,
+            takenSeconds,
+            version == 0 ? Id.NONE : catalog.unpack(subtractVersionDistance(revision, version)));
+    return new Revision(
+        catalog.readUnverifiedKey(record), catalog.unpack(revision), timestamp, body);
   }
 }

@@ -1,8 +1,11 @@
 package hometree.tree;
 
 import hometree.index.RecordTable;
+import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.tree.column.Kind;
 import hometree.tree.column.LocalTimes;
 import hometree.tree.listing.Location;
@@ -11,6 +14,7 @@ import hometree.tree.name.DeviceNamespace.VolumeNode;
 import hometree.tree.structure.FolderTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -57,39 +61,32 @@ public final class EntryFactory {
     return createDiskEntries(new int[] {row}, _ -> name, _ -> path).getFirst();
   }
 
-  /**
-   * Builds the entries of {@code rows}; the functions take an index into it. Each column is read
-   * once for all rows, so that the cache misses of scattered rows overlap.
-   */
+  /** Builds the entries of {@code rows}; the functions take an index into it. */
   public List<Entry> createDiskEntries(
       int[] rows, IntFunction<String> getName, IntFunction<@Nullable String> getPath) {
-    verifyRows(rows);
-    Id[] ids = table.readRecordIds(rows);
-    Id[] revisions = table.readRevisionIds(rows);
-    Id[] contentVersions = table.readContentVersions(rows, revisions);
-    long[] sizes = new long[rows.length];
-    long[] modifiedMillis = new long[rows.length];
-    long[] takenSeconds = new long[rows.length];
-    table.readSizes(rows, rows.length, sizes);
-    table.readModifiedMillis(rows, rows.length, modifiedMillis);
-    localTimes.readTakenSeconds(table, rows, rows.length, takenSeconds);
-    EntryType[] types = readTypes(rows);
+    Revision[] winners = readWinners(rows);
+    EntryType[] types = new EntryType[rows.length];
+    Arrays.setAll(types, i -> getEntryType(winners[i].body().type()));
     @Nullable VolumeNode[] volumes = findVolumes(rows, types);
     List<Entry> entries = new ArrayList<>(rows.length);
     for (int i = 0; i < rows.length; i++) {
       VolumeNode volume = volumes[i];
+      Id id = winners[i].key().subject();
+      Body body = winners[i].body();
       entries.add(
           new Entry(
-              ids[i].toString(),
-              ids[i],
+              id.toString(),
+              id,
               getName.apply(i),
               types[i],
               types[i] == EntryType.FILE ? state.classifyFile(rows[i]) : Kind.OTHER,
-              sizes[i],
-              modifiedMillis[i],
-              takenSeconds[i],
-              revisions[i],
-              types[i] == EntryType.DIRECTORY ? Id.NONE : contentVersions[i],
+              body.size(),
+              body.modifiedMillis(),
+              body.takenSeconds() == Body.NO_DATE
+                  ? localTimes.toLocalSeconds(body.modifiedMillis())
+                  : body.takenSeconds(),
+              winners[i].id(),
+              types[i] == EntryType.DIRECTORY ? Id.NONE : winners[i].contentVersion(),
               volume == null ? Id.NONE : volume.id(),
               volume == null ? null : volume.volume().host(),
               volume == null ? "" : volume.deviceName(),
@@ -100,27 +97,24 @@ public final class EntryFactory {
   }
 
   /** No entry leaves the tree with a name, size or date that differs from its revision. */
-  private void verifyRows(int[] rows) {
+  private Revision[] readWinners(int[] rows) {
+    Revision[] winners = new Revision[rows.length];
+    Arrays.setAll(winners, i -> table.verifyRow(rows[i]));
     for (int row : rows) {
-      table.verifyRow(row);
       int nameRow = state.displayNames.getNameRow(state.snapshot, row);
       if (nameRow != row) {
         table.verifyRow(nameRow);
       }
     }
+    return winners;
   }
 
-  private EntryType[] readTypes(int[] rows) {
-    EntryType[] types = new EntryType[rows.length];
-    for (int i = 0; i < rows.length; i++) {
-      types[i] =
-          switch (table.getType(rows[i])) {
-            case DIRECTORY -> EntryType.DIRECTORY;
-            case SYMLINK -> EntryType.SYMLINK;
-            default -> EntryType.FILE;
-          };
-    }
-    return types;
+  private static EntryType getEntryType(RecordType type) {
+    return switch (type) {
+      case DIRECTORY -> EntryType.DIRECTORY;
+      case SYMLINK -> EntryType.SYMLINK;
+      default -> EntryType.FILE;
+    };
   }
 
   /** Returns the volume of each of {@code rows}; neighbors mostly share a container. */

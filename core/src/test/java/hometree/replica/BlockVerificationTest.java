@@ -37,7 +37,7 @@ class BlockVerificationTest {
   private static final int FILE_COUNT = 6000;
   private static final int FLIP_COUNT = 60;
   private static final List<String> RULES =
-      List.of("name:*7*", "ext:jpg size:>500", "tag:sea", "path:d3 -ext:pdf", "absent");
+      List.of("name:*7*", "ext:jpg size:>500", "tag:sea", "path:d3 -ext:pdf", "absent", "123");
 
   private final TestNetwork network = new TestNetwork();
   private final Device device = network.start(1);
@@ -126,7 +126,9 @@ class BlockVerificationTest {
     return List.of(
         page.totalCount(),
         page.entries().stream()
-            .map(entry -> Stream.of(entry.id(), entry.name(), entry.path()).toList())
+            .map(entry ->
+                Stream.of(entry.id(), entry.name(), entry.path(), entry.size(), entry.revision())
+                    .toList())
             .toList());
   }
 

@@ -19,7 +19,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class HashLookup {
   private static final int FILTER_MASK = (1 << 15) - 1;
 
-  /** A probe is two cache misses, so this many are worth handing to another thread. */
+  /** A probe is a cache miss, so this many are worth handing to another thread. */
   private static final int PROBES_PER_TASK = 8192;
 
   private final RowColumns columns;
