@@ -2,7 +2,9 @@ package hometree.index;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +20,21 @@ public final class DerivedStateStore {
   private DerivedState selected = DerivedState.EMPTY;
   private @Nullable DerivedState restored;
 
+  /** The stores of further structures, which have no columns. */
+  private final Map<String, DerivedStateStore> namedStores = new TreeMap<>();
+
   DerivedStateStore(PageAllocator allocator, BlockVerifier verifier) {
     this.allocator = allocator;
     this.verifier = verifier;
+  }
+
+  /** Returns the store of the structure {@code name}, whose states must have no prefixes. */
+  public synchronized DerivedStateStore getNamedStore(String name) {
+    return namedStores.computeIfAbsent(name, _ -> new DerivedStateStore(allocator, verifier));
+  }
+
+  private synchronized List<Map.Entry<String, DerivedStateStore>> listNamedStores() {
+    return List.copyOf(new TreeMap<>(namedStores).entrySet());
   }
 
   /** Returns an empty, append-only column whose pages an image can store. */
@@ -52,6 +66,18 @@ public final class DerivedStateStore {
     return published.rowCount();
   }
 
+  /** Returns how many rows the published states, named ones included, cover in all. */
+  public synchronized long sumPublishedRows() {
+    return published.rowCount()
+        + namedStores.values().stream().mapToLong(DerivedStateStore::sumPublishedRows).sum();
+  }
+
+  /** As {@link #sumPublishedRows}, for the results of {@link #selectState}. */
+  public synchronized long sumSelectedRows(int rowCount) {
+    return selectState(rowCount).rowCount()
+        + namedStores.values().stream().mapToLong(store -> store.sumSelectedRows(rowCount)).sum();
+  }
+
   /**
    * Returns the state for an image of {@code rowCount} rows: the published one, or the previous
    * result if the published one covers more rows. {@code rowCount} must not decrease.
@@ -81,6 +107,12 @@ public final class DerivedStateStore {
           fields.writeVarint(prefix.length());
           prefix.column().writeTo(image, prefix.getByteCount());
         });
+    image.fields.writeList(
+        listNamedStores(),
+        (fields, entry) -> {
+          fields.writeString(entry.getKey());
+          entry.getValue().writeTo(image, rowCount);
+        });
   }
 
   synchronized void readFrom(ImageReader image) {
@@ -99,5 +131,10 @@ public final class DerivedStateStore {
             }));
     published = selected;
     restored = rowCount == 0 ? null : selected;
+    image.fields.readList(fields -> {
+      DerivedStateStore store = getNamedStore(fields.readString());
+      store.readFrom(image);
+      return store;
+    });
   }
 }

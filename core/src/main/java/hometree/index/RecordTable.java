@@ -679,4 +679,13 @@ public final class RecordTable {
     return new Revision(
         catalog.readUnverifiedKey(record), catalog.unpack(revision), timestamp, body);
   }
+
+  /** Returns whether a row below {@code endRow}, current or not, has the parent {@code record}. */
+  public boolean hasChildRowBefore(int record, int endRow) {
+    int row = newestChildRows.get(record);
+    while (row >= endRow) {
+      row = getSiblingRow(row);
+    }
+    return row != NONE;
+  }
 }

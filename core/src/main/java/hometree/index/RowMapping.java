@@ -3,6 +3,8 @@ package hometree.index;
 import static hometree.index.RecordTable.NONE;
 
 import java.util.Arrays;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * Maps the rows of a table to those of its compacted copy, which lacks the rows that one snapshot
@@ -11,6 +13,7 @@ import java.util.Arrays;
  * <i>retained</i> in their order, later rows included. Immutable.
  */
 public final class RowMapping {
+  private final ReplicaSnapshot sourceSnapshot;
   private final RecordTable source;
 
   /** The retained rows. The bits from the snapshot's row count on are set. */
@@ -25,6 +28,7 @@ public final class RowMapping {
   private final int[] tombstoneCounts;
 
   RowMapping(ReplicaSnapshot snapshot) {
+    sourceSnapshot = snapshot;
     source = snapshot.getTable();
     retainedWords = new long[Math.ceilDiv(snapshot.getRowCount(), Long.SIZE)];
     tombstoneWords = new long[retainedWords.length];
@@ -51,6 +55,27 @@ public final class RowMapping {
   /** Returns whether this maps the rows of {@code table}. */
   public boolean appliesTo(RecordTable table) {
     return source.equals(table);
+  }
+
+  /** Returns the snapshot whose replaced rows the copy lacks. */
+  public ReplicaSnapshot getSourceSnapshot() {
+    return sourceSnapshot;
+  }
+
+  /** Returns the rows of the copy of {@link #getSourceSnapshot}. */
+  public int countRetainedRows() {
+    return countRetainedBefore(sourceRowCount);
+  }
+
+  /** Returns the retained {@code rows}, as rows of the copy. */
+  public RoaringBitmap mapRows(RoaringBitmap rows) {
+    RoaringBitmapWriter<RoaringBitmap> mapped = RoaringBitmapWriter.writer().get();
+    rows.forEach((int row) -> {
+      if (isRetained(row)) {
+        mapped.add(countRetainedBefore(row));
+      }
+    });
+    return mapped.get();
   }
 
   boolean isRetained(int row) {

@@ -29,14 +29,14 @@ final class ImageKeeper {
       WeakReference<RecordTable> table,
       long changeCount,
       int derivedRowCount,
-      int derivedStateRowCount) {
+      long derivedStateRowCount) {
     static Position of(ReplicaSnapshot snapshot) {
       RecordTable table = snapshot.getTable();
       return new Position(
           new WeakReference<>(table),
           snapshot.getChangeCount(),
           table.getDerivedRowCount(),
-          table.getDerivedStates().selectState(snapshot.getRowCount()).rowCount());
+          table.getDerivedStates().sumSelectedRows(snapshot.getRowCount()));
     }
   }
 
@@ -92,8 +92,7 @@ final class ImageKeeper {
         || !stored.table.refersTo(snapshot.getTable())
         || snapshot.getChangeCount() - stored.changeCount >= minChangeCount
         || snapshot.getTable().getDerivedRowCount() - stored.derivedRowCount >= 2L * minChangeCount
-        || snapshot.getTable().getDerivedStates().getPublishedRowCount()
-                - stored.derivedStateRowCount
+        || snapshot.getTable().getDerivedStates().sumPublishedRows() - stored.derivedStateRowCount
             >= 2L * minChangeCount
         || checkpoints.getCommitted().stream()
             .anyMatch(item -> item.getLastManifest().vector().countChanges() > stored.changeCount);

@@ -1,5 +1,6 @@
 package hometree.tree;
 
+import hometree.index.RecordTable;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.tree.listing.CanonicalPaths;
@@ -100,5 +101,27 @@ public final class RowAccess {
     CanonicalPaths paths = new CanonicalPaths(state, rows);
     return new EntryFactory(state)
         .createDiskEntries(rows, i -> paths.getName(rows[i]), i -> paths.getPath(rows[i]));
+  }
+
+  /**
+   * Returns the record of the directory or volume at {@code path} if that lists its whole subtree,
+   * else NONE.
+   */
+  public int findWholeContainer(String path) {
+    Navigator navigator = new Navigator(state, false);
+    Location location = navigator.resolvePath(path);
+    boolean omitsEntries =
+        location instanceof Location.OfRow row && row.omitsHidden() && hasHiddenEntries();
+    return omitsEntries || location instanceof Location.OfLost
+        ? RecordTable.NONE
+        : navigator.getContainer(location);
+  }
+
+  public boolean hasHiddenEntries() {
+    return !state.annotations.getHiddenRecords().isEmpty();
+  }
+
+  public TreeState getState() {
+    return state;
   }
 }

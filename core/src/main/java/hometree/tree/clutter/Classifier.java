@@ -7,6 +7,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.tree.clutter.PatternSet.Compiled;
 import hometree.tree.column.NameBuffer;
 import hometree.tree.column.RowColumns;
+import hometree.tree.derived.IndexSource;
 import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.Glob;
 import hometree.tree.rule.InheritedValues;
@@ -41,7 +42,7 @@ final class Classifier {
   private Verdict lastVerdict = Verdict.UNMATCHED;
 
   Classifier(
-      ClutterIndex.Context context,
+      IndexSource context,
       PatternSet patterns,
       List<RoaringBitmap> containersByMarker,
       InheritedValues.Cache<Verdict> cache) {

@@ -1,32 +1,28 @@
 package hometree.tree.clutter;
 
 import hometree.index.RecordTable;
+import hometree.tree.derived.IndexSource;
 import hometree.tree.rule.ClutterMode;
 import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.InheritedValues;
 import hometree.tree.rule.Rule;
 import java.util.List;
+import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The classification of one snapshot. Immutable. */
 public final class Clutter {
-  final ClutterIndex.Context context;
-  final PatternSet patterns;
-
-  /** For each marker of {@link #patterns}, the records that have such a live child. */
-  final List<RoaringBitmap> containersByMarker;
-
+  private final IndexSource context;
+  private final PatternSet patterns;
+  private final List<RoaringBitmap> containersByMarker;
   private final RoaringBitmap rows;
 
-  Clutter(
-      ClutterIndex.Context context,
-      PatternSet patterns,
-      List<RoaringBitmap> containersByMarker,
-      RoaringBitmap rows) {
+  /** {@code value} must have been derived from {@code context}. */
+  public Clutter(IndexSource context, Classification value) {
     this.context = context;
-    this.patterns = patterns;
-    this.containersByMarker = containersByMarker;
-    this.rows = rows;
+    patterns = Objects.requireNonNull(value.patterns());
+    containersByMarker = value.containersByMarker();
+    rows = value.rows();
   }
 
   /** Returns the live files and directories that are clutter; the set must not be modified. */

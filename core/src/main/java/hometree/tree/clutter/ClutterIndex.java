@@ -1,72 +1,35 @@
 package hometree.tree.clutter;
 
-import hometree.index.ReplicaSnapshot;
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
+import hometree.index.RowMapping;
 import hometree.tree.column.NameBuffer;
 import hometree.tree.column.RowColumns;
+import hometree.tree.derived.DerivedIndex;
+import hometree.tree.derived.IndexSource;
+import hometree.tree.order.Bitmaps;
 import hometree.tree.order.RowSelection;
-import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.InheritedValues;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/**
- * Derives the {@link Clutter} of any snapshot of one table, from the newest one that it has derived
- * where that is cheaper than a scan. Thread-safe.
- */
-public final class ClutterIndex {
-  /**
-   * One snapshot, with columns that cover it.
-   *
-   * @param layoutEpoch differs between snapshots in which a directory's volume does
-   */
-  public record Context(
-      ReplicaSnapshot snapshot, RowColumns columns, DirectoryResolver resolver, int layoutEpoch) {
-    boolean isFile(int row) {
-      return (columns.getFileWord(row / Long.SIZE) >>> row & 1) != 0;
-    }
-
-    /** Returns which of the 64 rows from {@code 64 * wordIndex} are live files or directories. */
-    long getEntryWord(int wordIndex) {
-      return snapshot.getLiveWord(wordIndex)
-          & (columns.getFileWord(wordIndex) | columns.getDirectoryWord(wordIndex));
-    }
-
-    boolean isLiveEntry(int row) {
-      return row < snapshot.getRowCount() && (getEntryWord(row / Long.SIZE) >>> row & 1) != 0;
-    }
+/** Defines the {@link Classification} of each snapshot. */
+public final class ClutterIndex implements DerivedIndex.Definition<Classification> {
+  @Override
+  public String getName() {
+    return "clutter-1";
   }
 
-  private final ReentrantLock lock = new ReentrantLock();
-  private @Nullable Clutter newest;
-
-  public Clutter deriveClutter(Context context) {
-    lock.lock();
-    try {
-      int rowCount = context.snapshot().getRowCount();
-      int knownRowCount = newest == null ? -1 : newest.context.snapshot().getRowCount();
-      Clutter clutter = newest;
-      if (clutter != null && knownRowCount != rowCount) {
-        clutter = new ClutterUpdate(clutter, context).computeClutter();
-      }
-      if (clutter == null) {
-        clutter = classifyAllRows(context);
-      }
-      if (knownRowCount < rowCount) {
-        newest = clutter;
-      }
-      return clutter;
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private static Clutter classifyAllRows(Context context) {
-    PatternSet patterns = new PatternSet(ClutterSettings.listPatterns(context.snapshot()));
+  @Override
+  public Classification computeValue(IndexSource context) {
+    List<ClutterPattern> listed = ClutterSettings.listPatterns(context.snapshot());
+    PatternSet patterns = new PatternSet(listed);
     List<RoaringBitmap> containersByMarker = findMarkers(context, patterns);
     InheritedValues.Cache<Classifier.Verdict> cache =
         new InheritedValues.Cache<>(context.snapshot().getRecordCount());
@@ -77,10 +40,63 @@ public final class ClutterIndex {
               Classifier classifier = new Classifier(context, patterns, containersByMarker, cache);
               return row -> classifier.isClutter(row, context.isFile(row));
             });
-    return new Clutter(context, patterns, containersByMarker, rows);
+    return new Classification(
+        Classification.formatPatterns(listed),
+        patterns,
+        containersByMarker,
+        Classification.listVolumePaths(context),
+        rows);
   }
 
-  private static List<RoaringBitmap> findMarkers(Context context, PatternSet patterns) {
+  @Override
+  public @Nullable Classification updateValue(
+      Classification known, int knownRowCount, IndexSource context) {
+    PatternSet patterns = known.patterns();
+    if (patterns == null) {
+      // The default patterns belong to the build, which need not be the one that wrote the image.
+      List<ClutterPattern> listed = ClutterSettings.listPatterns(context.snapshot());
+      if (!Classification.formatPatterns(listed).equals(known.patternText())) {
+        return null;
+      }
+      patterns = new PatternSet(listed);
+    }
+    return new ClutterUpdate(known, patterns, knownRowCount, context).computeClassification();
+  }
+
+  @Override
+  public Classification mapRows(Classification value, RowMapping mapping) {
+    return new Classification(
+        value.patternText(),
+        value.patterns(),
+        value.containersByMarker(),
+        value.volumePaths(),
+        mapping.mapRows(value.rows()));
+  }
+
+  @Override
+  public void writeValue(Classification value, ByteWriter writer) {
+    writer.writeString(value.patternText());
+    writer.writeList(
+        value.containersByMarker(),
+        (fields, each) -> fields.writeBytes(Bitmaps.encodeBitmap(each)));
+    writer.writeList(
+        List.copyOf(value.volumePaths().entrySet()),
+        (fields, entry) -> fields.writeInt(entry.getKey()).writeString(entry.getValue()));
+    writer.writeBytes(Bitmaps.encodeBitmap(value.rows()));
+  }
+
+  @Override
+  public Classification readValue(ByteReader reader) {
+    return new Classification(
+        reader.readString(),
+        null,
+        reader.readList(fields -> Bitmaps.decodeBitmap(fields.readBytes())),
+        reader.readList(fields -> Map.entry(fields.readInt(), fields.readString())).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        Bitmaps.decodeBitmap(reader.readBytes()));
+  }
+
+  private static List<RoaringBitmap> findMarkers(IndexSource context, PatternSet patterns) {
     RowColumns columns = context.columns();
     List<RoaringBitmap> containersByMarker =
         Stream.generate(RoaringBitmap::new).limit(patterns.markerCount).toList();
@@ -97,7 +113,8 @@ public final class ClutterIndex {
   }
 
   /** Tests every live file and directory in parallel, with one test per thread. */
-  private static RoaringBitmap filterEntries(Context context, Supplier<IntPredicate> testFactory) {
+  private static RoaringBitmap filterEntries(
+      IndexSource context, Supplier<IntPredicate> testFactory) {
     return RowSelection.collectWords(
         0,
         context.snapshot().getRowCount(),

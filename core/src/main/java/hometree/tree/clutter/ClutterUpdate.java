@@ -2,12 +2,12 @@ package hometree.tree.clutter;
 
 import static hometree.index.RecordTable.NONE;
 
-import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.tree.column.NameBuffer;
+import hometree.tree.derived.IndexSource;
 import hometree.tree.order.SharedBitmaps;
 import hometree.tree.rule.InheritedValues;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,13 +15,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Brings a {@link Clutter} to an earlier or later snapshot. It classifies the rows that differ, and
- * the subtrees of the directories that have moved, or gained or lost a marker.
+ * Brings a {@link Classification} to an earlier or later snapshot. It classifies the rows that
+ * differ, and the subtrees of the directories that have moved, or gained or lost a marker.
  */
 final class ClutterUpdate {
   /** Classifying one scattered row costs about as much as scanning this many. */
@@ -29,10 +30,12 @@ final class ClutterUpdate {
 
   private static final int MIN_TEST_LIMIT = 1024;
 
-  private final Clutter known;
-  private final ClutterIndex.Context context;
+  private final Classification known;
+  private final PatternSet patterns;
+  private final IndexSource context;
   private final ReplicaSnapshot snapshot;
-  private final ReplicaSnapshot knownSnapshot;
+  private final int knownRowCount;
+  private final Map<Integer, String> volumePaths;
   private final RecordTable table;
   private final NameBuffer buffer;
   private final int testLimit;
@@ -46,29 +49,33 @@ final class ClutterUpdate {
   private final RoaringBitmap markerParents = new RoaringBitmap();
   private final IntArrayList changedContainers = new IntArrayList();
 
-  ClutterUpdate(Clutter known, ClutterIndex.Context context) {
+  ClutterUpdate(Classification known, PatternSet patterns, int knownRowCount, IndexSource context) {
+    this.patterns = patterns;
     this.known = known;
     this.context = context;
     this.snapshot = context.snapshot();
-    this.knownSnapshot = known.context.snapshot();
+    this.knownRowCount = knownRowCount;
+    this.volumePaths = Classification.listVolumePaths(context);
     this.table = snapshot.getTable();
     this.buffer = new NameBuffer(table);
     this.testLimit = Math.max(MIN_TEST_LIMIT, snapshot.getRowCount() / SCANNED_ROWS_PER_TEST);
-    this.containersByMarker = new ArrayList<>(known.containersByMarker);
+    this.containersByMarker = new ArrayList<>(known.containersByMarker());
   }
 
   /** Returns the result, or null if every row must be classified or that is faster. */
-  @Nullable Clutter computeClutter() {
-    int from = Math.min(snapshot.getRowCount(), knownSnapshot.getRowCount());
-    int to = Math.max(snapshot.getRowCount(), knownSnapshot.getRowCount());
-    if (context.layoutEpoch() != known.context.layoutEpoch()
-        || to - from > testLimit
-        || hasRelevantVolumeChange()) {
+  @Nullable Classification computeClassification() {
+    int from = Math.min(snapshot.getRowCount(), knownRowCount);
+    int to = Math.max(snapshot.getRowCount(), knownRowCount);
+    if (to - from > testLimit || hasRelevantVolumeChange()) {
       return null;
     }
     for (int row = from; row < to; row++) {
       if (table.getType(row) != RecordType.PROPERTY) {
-        addChangedEntity(row);
+        int previous = table.getPreviousRow(row);
+        if (previous != NONE && table.getType(previous) != table.getType(row)) {
+          return null;
+        }
+        addChangedEntity(row, previous);
       } else if (table.getField(table.getRecord(row)).startsWith(Fields.CLUTTER_PREFIX)) {
         return null;
       }
@@ -79,24 +86,31 @@ final class ClutterUpdate {
 
   /** Returns whether a pattern tells the paths of a volume in the two snapshots apart. */
   private boolean hasRelevantVolumeChange() {
-    Household household = snapshot.getHousehold();
-    Household knownHousehold = knownSnapshot.getHousehold();
-    int commonRecordCount = Math.min(snapshot.getRecordCount(), knownSnapshot.getRecordCount());
-    return Stream.of(household, knownHousehold)
-        .flatMap(each -> each.volumes().keySet().stream())
-        .mapToInt(table::findRecord)
-        .filter(volume -> volume < commonRecordCount)
+    return Stream.of(volumePaths, known.volumePaths())
+        .flatMap(paths -> paths.keySet().stream())
+        .filter(this::isInBothSnapshots)
         .anyMatch(volume ->
             Classifier.distinguishesVolumePaths(
-                known.patterns,
-                context.resolver().findVolumePath(volume),
-                known.context.resolver().findVolumePath(volume)));
+                patterns, findPath(volumePaths, volume), findPath(known.volumePaths(), volume)));
   }
 
-  private void addChangedEntity(int row) {
-    int previous = table.getPreviousRow(row);
+  /** The entries of any other volume are classified like those of a new directory. */
+  private boolean isInBothSnapshots(int volume) {
+    int row = snapshot.findRow(volume);
+    while (row >= knownRowCount) {
+      row = table.getPreviousRow(row);
+    }
+    return row != NONE;
+  }
+
+  private static @Nullable String findPath(Map<Integer, String> paths, int volume) {
+    String path = paths.getOrDefault(volume, "");
+    return path.isEmpty() ? null : path;
+  }
+
+  private void addChangedEntity(int row, int previous) {
     if (isPlainEdit(row, previous)) {
-      if (known.getRows().contains(previous)) {
+      if (known.rows().contains(previous)) {
         editedRows.add(previous);
         replacementRows.add(row);
       }
@@ -107,6 +121,9 @@ final class ClutterUpdate {
       changedRows.add(previous);
     }
     boolean isDirectory = table.getType(row) == RecordType.DIRECTORY;
+    if (table.getType(row) == RecordType.VOLUME && previous == NONE) {
+      changedContainers.add(table.getRecord(row));
+    }
     if ((isDirectory || mayBeMarker(row) || mayBeMarker(previous)) && !hasSamePath(row, previous)) {
       addMarkerParent(row);
       addMarkerParent(previous);
@@ -121,7 +138,8 @@ final class ClutterUpdate {
     return previous != NONE
         && table.getParentRecord(row) == table.getParentRecord(previous)
         && snapshot.isLive(row)
-        && knownSnapshot.isLive(previous)
+        && previous < knownRowCount
+        && !table.isDeleted(previous)
         && isPlainFile(row)
         && isPlainFile(previous);
   }
@@ -129,7 +147,7 @@ final class ClutterUpdate {
   private boolean isPlainFile(int row) {
     return context.isFile(row)
         && !mayBeMarker(row)
-        && !known.patterns.filePatterns.matcher().mayMatch(context.columns(), row);
+        && !patterns.filePatterns.matcher().mayMatch(context.columns(), row);
   }
 
   private boolean hasSamePath(int row, int previous) {
@@ -140,12 +158,12 @@ final class ClutterUpdate {
   }
 
   private boolean mayBeMarker(int row) {
-    return row != NONE && known.patterns.markers.mayMatch(context.columns(), row);
+    return row != NONE && patterns.markers.mayMatch(context.columns(), row);
   }
 
   private void addMarkerParent(int row) {
     if (row != NONE) {
-      known.patterns.markers.forEachMatch(
+      patterns.markers.forEachMatch(
           context.columns(), row, buffer, _ -> markerParents.add(table.getParentRecord(row)));
     }
   }
@@ -156,7 +174,7 @@ final class ClutterUpdate {
         container,
         row -> {
           if (context.isLiveEntry(row)) {
-            known.patterns.markers.forEachMatch(context.columns(), row, buffer, markers::set);
+            patterns.markers.forEachMatch(context.columns(), row, buffer, markers::set);
           }
         });
     for (int marker = 0; marker < containersByMarker.size(); marker++) {
@@ -181,15 +199,12 @@ final class ClutterUpdate {
     return isComplete;
   }
 
-  private Clutter classifyChangedRows() {
+  private Classification classifyChangedRows() {
     Classifier classifier =
         new Classifier(
-            context,
-            known.patterns,
-            containersByMarker,
-            new InheritedValues.Cache<>(changedRows.size()));
+            context, patterns, containersByMarker, new InheritedValues.Cache<>(changedRows.size()));
     RoaringBitmap rows =
-        SharedBitmaps.unite(SharedBitmaps.subtract(known.getRows(), editedRows), replacementRows);
+        SharedBitmaps.unite(SharedBitmaps.subtract(known.rows(), editedRows), replacementRows);
     RoaringBitmap removed = new RoaringBitmap();
     RoaringBitmap added = new RoaringBitmap();
     changedRows.forEach((int row) -> {
@@ -199,10 +214,11 @@ final class ClutterUpdate {
         (isClutter ? added : removed).add(row);
       }
     });
-    return new Clutter(
-        context,
-        known.patterns,
+    return new Classification(
+        known.patternText(),
+        patterns,
         containersByMarker,
+        volumePaths,
         SharedBitmaps.unite(SharedBitmaps.subtract(rows, removed), added));
   }
 }

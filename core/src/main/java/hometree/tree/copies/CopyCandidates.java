@@ -3,6 +3,7 @@ package hometree.tree.copies;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.tree.column.RowColumns;
+import hometree.tree.order.RowSelection;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
@@ -58,7 +60,8 @@ public final class CopyCandidates {
       if (newFiles.isEmpty()) {
         return newFiles;
       }
-      isAffected = createSizeFilter(newFiles);
+      LongPredicate hasSize = createKeyFilter(newFiles, table::getSize);
+      isAffected = row -> hasSize.test(table.getSize(row));
     }
     return selectMatches(
         selectFiles(0, isAffected.and(isEligible)),
@@ -86,13 +89,54 @@ public final class CopyCandidates {
   }
 
   /** Returns those of {@code rows} that have the size and mtime of another, as hard links do. */
-  public BitSet selectPossibleLinks(BitSet rows) {
+  public RoaringBitmap selectPossibleLinks(RoaringBitmap rows) {
     BitSet matched = new BitSet();
     markEqualFiles(
-        BitSetUtil.bitmapOf(rows),
-        row -> table.getSize(row) == 0 ? NO_VALUE : table.getModifiedMillis(row),
-        matched);
-    return matched;
+        rows, row -> table.getSize(row) == 0 ? NO_VALUE : table.getModifiedMillis(row), matched);
+    return BitSetUtil.bitmapOf(matched);
+  }
+
+  /**
+   * Returns the live files that have the size and mtime of one of {@code rows}, and a few others.
+   * Files with equal sizes and mtimes have equal results.
+   */
+  public RoaringBitmap selectPossibleTwins(RoaringBitmap rows) {
+    if (rows.isEmpty()) {
+      return rows;
+    }
+    LongPredicate hasSize = createKeyFilter(rows, table::getSize);
+    IntToLongFunction getKey =
+        row -> HashCommon.murmurHash3(table.getSize(row)) + table.getModifiedMillis(row);
+    LongPredicate hasKey = createKeyFilter(rows, getKey);
+    return scanFiles(hasSize, row -> hasKey.test(getKey.applyAsLong(row)));
+  }
+
+  /** Returns the live, nonempty files that pass both tests, which run in parallel. */
+  private RoaringBitmap scanFiles(LongPredicate sizeTest, IntPredicate rowTest) {
+    return RowSelection.collectWords(
+        0,
+        snapshot.getRowCount(),
+        columns.getExecutor(),
+        () -> {
+          int[] rows = new int[Long.SIZE];
+          long[] sizes = new long[Long.SIZE];
+          return wordIndex -> {
+            int count = 0;
+            for (long rest = snapshot.getLiveWord(wordIndex) & columns.getFileWord(wordIndex);
+                rest != 0;
+                rest &= rest - 1) {
+              rows[count++] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(rest);
+            }
+            table.readSizes(rows, count, sizes);
+            long matches = 0;
+            for (int index = 0; index < count; index++) {
+              if (sizeTest.test(sizes[index]) && sizes[index] > 0 && rowTest.test(rows[index])) {
+                matches |= 1L << rows[index];
+              }
+            }
+            return matches;
+          };
+        });
   }
 
   /** Returns those of {@code rows} that equal any file in size and one of {@code attributes}. */
@@ -101,7 +145,8 @@ public final class CopyCandidates {
     for (IntToLongFunction attribute : attributes) {
       if (!unmatched.isEmpty()) {
         BitSet matched = new BitSet();
-        markEqualFiles(selectFiles(0, createSizeFilter(unmatched)), attribute, matched);
+        markEqualFiles(
+            scanFiles(createKeyFilter(unmatched, table::getSize), _ -> true), attribute, matched);
         unmatched.andNot(BitSetUtil.bitmapOf(matched));
       }
     }
@@ -130,18 +175,18 @@ public final class CopyCandidates {
     return rows.get();
   }
 
-  /** Returns a test that passes at least the files that have the size of one of {@code rows}. */
-  private IntPredicate createSizeFilter(RoaringBitmap rows) {
+  /** Returns a test that passes at least the keys of {@code rows}. */
+  private static LongPredicate createKeyFilter(RoaringBitmap rows, IntToLongFunction getKey) {
     long bitCount = rows.getLongCardinality() * FILTER_BITS_PER_FILE;
     int mask = Integer.highestOneBit(Math.clamp(bitCount, MIN_FILTER_BITS, Integer.MAX_VALUE)) - 1;
     BitSet filter = new BitSet(mask + 1);
     rows.forEach((int row) -> {
-      long hash = HashCommon.murmurHash3(table.getSize(row));
+      long hash = HashCommon.murmurHash3(getKey.applyAsLong(row));
       filter.set((int) hash & mask);
       filter.set((int) (hash >>> Integer.SIZE) & mask);
     });
-    return row -> {
-      long hash = HashCommon.murmurHash3(table.getSize(row));
+    return key -> {
+      long hash = HashCommon.murmurHash3(key);
       return filter.get((int) hash & mask) && filter.get((int) (hash >>> Integer.SIZE) & mask);
     };
   }

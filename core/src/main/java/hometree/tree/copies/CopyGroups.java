@@ -142,6 +142,11 @@ public final class CopyGroups {
     return value == 0 ? NONE : (int) value - 1;
   }
 
+  /** Returns at least the rows for which {@link #findStorageRow} has a result. */
+  public RoaringBitmap listSharedRows() {
+    return storageRows.listRows();
+  }
+
   /** Returns the group of {@code row}, which may be that row alone, in the order of preference. */
   public int[] getMembers(int row) {
     if (!isGrouped(row)) {

@@ -4,9 +4,7 @@ import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.DerivedState;
 import hometree.index.RecordTable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import hometree.tree.order.Bitmaps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,8 +43,8 @@ record GroupBaseline(
   static GroupBaseline decodeState(DerivedState state, GroupingContext target) {
     RecordTable table = target.snapshot.getTable();
     ByteReader header = new ByteReader(state.header().get());
-    RoaringBitmap renamedRows = decodeBitmap(header.readBytes());
-    RoaringBitmap containers = decodeBitmap(header.readBytes());
+    RoaringBitmap renamedRows = Bitmaps.decodeBitmap(header.readBytes());
+    RoaringBitmap containers = Bitmaps.decodeBitmap(header.readBytes());
     return new GroupBaseline(
         state.rowCount(),
         renamedRows,
@@ -61,25 +59,9 @@ record GroupBaseline(
         .filter(context.snapshot.getTable()::hasChildRows)
         .forEach(containers::add);
     return new ByteWriter()
-        .writeBytes(encodeBitmap(context.renamedRows))
-        .writeBytes(encodeBitmap(containers))
+        .writeBytes(Bitmaps.encodeBitmap(context.renamedRows))
+        .writeBytes(Bitmaps.encodeBitmap(containers))
         .writeBytes(context.hashHolders(containers))
         .toByteArray();
-  }
-
-  private static byte[] encodeBitmap(RoaringBitmap bitmap) {
-    ByteBuffer buffer = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
-    bitmap.serialize(buffer);
-    return buffer.array();
-  }
-
-  private static RoaringBitmap decodeBitmap(byte[] bytes) {
-    RoaringBitmap bitmap = new RoaringBitmap();
-    try {
-      bitmap.deserialize(ByteBuffer.wrap(bytes));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bitmap;
   }
 }

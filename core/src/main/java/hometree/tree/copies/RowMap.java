@@ -126,6 +126,11 @@ public final class RowMap {
     return log.equals(other.log) ? Math.min(entryCount, other.entryCount) : 0;
   }
 
+  /** Returns at least the rows whose value is not 0. */
+  RoaringBitmap listRows() {
+    return findDifferences(new RowMap(log, 0, new Int2LongOpenHashMap()));
+  }
+
   /** Returns at least the rows that {@code other} maps to another value. */
   RoaringBitmap findDifferences(RowMap other) {
     IntArrayList rows = new IntArrayList();

@@ -110,7 +110,7 @@ public final class Navigator {
   }
 
   /** Returns the record of a volume or directory, {@link DiskLayout#LOST}, or else NONE. */
-  int getContainer(Location location) {
+  public int getContainer(Location location) {
     return switch (location) {
       case Location.OfVolume volume -> state.table.findRecord(volume.node().id());
       case Location.OfLost _ -> DiskLayout.LOST;

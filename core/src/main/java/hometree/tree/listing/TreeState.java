@@ -5,12 +5,12 @@ import static hometree.index.RecordTable.NONE;
 import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.index.RowMapping;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.HouseholdZone;
 import hometree.model.RecordType;
 import hometree.tree.clutter.Clutter;
-import hometree.tree.clutter.ClutterIndex;
 import hometree.tree.column.ExtensionCodes;
 import hometree.tree.column.Kind;
 import hometree.tree.column.Names;
@@ -18,6 +18,7 @@ import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.CopyIndex;
 import hometree.tree.copies.GroupingContext;
+import hometree.tree.derived.IndexSource;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Exclusions;
@@ -29,6 +30,8 @@ import hometree.tree.structure.DiskLayout;
 import hometree.tree.structure.FolderTree;
 import hometree.tree.structure.Links;
 import hometree.tree.structure.StoredFolders;
+import hometree.tree.usage.PossibleLinks;
+import hometree.tree.usage.SubtreeSums;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,9 @@ import org.roaringbitmap.RoaringBitmap;
  * number of new rows. It holds nothing per file. Immutable.
  */
 public final class TreeState {
+  /** A report catches up on this many rows in a few tens of milliseconds. */
+  private static final int MAX_USAGE_LAG_ROWS = 65_536;
+
   public final ReplicaSnapshot snapshot;
   public final RecordTable table;
   public final Household household;
@@ -64,7 +70,7 @@ public final class TreeState {
 
   public final CopyIndex copyIndex;
   private volatile @Nullable CopyGroups copyGroups;
-  private final ClutterIndex clutterIndex;
+  private final DerivedIndexes indexes;
   private volatile @Nullable Clutter clutter;
   private volatile @Nullable RowEdits recentEdits;
   private final boolean hasDeletedVolume;
@@ -90,7 +96,7 @@ public final class TreeState {
     this.segments = segments.withZone(getZone());
     copyIndex = old == null ? new CopyIndex(table, columns.getExecutor()) : old.copyIndex;
 
-    clutterIndex = old == null ? new ClutterIndex() : old.clutterIndex;
+    indexes = old == null ? new DerivedIndexes(table) : old.indexes;
     Changes changes =
         new Changes(
             old == null
@@ -195,13 +201,45 @@ public final class TreeState {
   public Clutter getClutter() {
     Clutter result = clutter;
     if (result == null) {
-      result =
-          clutterIndex.deriveClutter(
-              new ClutterIndex.Context(
-                  snapshot, getColumns(), new ContainerResolver(this), layoutEpoch));
+      IndexSource source = getIndexSource();
+      result = new Clutter(source, indexes.clutter().deriveValue(source));
       clutter = result;
     }
     return result;
+  }
+
+  public IndexSource getIndexSource() {
+    return new IndexSource(snapshot, getColumns(), layout, new ContainerResolver(this));
+  }
+
+  public SubtreeSums deriveSubtreeSums() {
+    return indexes.sums().deriveValue(getIndexSource());
+  }
+
+  public PossibleLinks derivePossibleLinks() {
+    return indexes.links().deriveValue(getIndexSource());
+  }
+
+  /** Updates the indexes of disk usage if they have ever been used, and lag by many rows. */
+  public void prepareUsage() {
+    int coveredRowCount = indexes.sums().getCoveredRowCount();
+    if (coveredRowCount > 0 && getRowCount() - coveredRowCount > MAX_USAGE_LAG_ROWS) {
+      deriveSubtreeSums();
+      derivePossibleLinks();
+    }
+  }
+
+  /**
+   * Continues the indexes of {@code current}. This must be the state of the copy that {@code
+   * mapping} describes.
+   */
+  public void adoptIndexes(TreeState current, RowMapping mapping) {
+    ReplicaSnapshot source = mapping.getSourceSnapshot();
+    TreeState sourceState =
+        source.getRowCount() >= current.getRowCount()
+            ? current.advanceTo(source)
+            : new TreeState(null, source, current.segments, current.cache, viewer);
+    indexes.adoptValues(current.indexes, sourceState.getIndexSource(), mapping);
   }
 
   /** Most cached rules are at the same {@code rowCount}, so the recent result is kept. */

@@ -1,6 +1,9 @@
 package hometree.tree.order;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
@@ -129,5 +132,21 @@ public final class Bitmaps {
     }
     return SharedBitmaps.unite(
         SharedBitmaps.subtract(base, createBitmap(removed)), createBitmap(added));
+  }
+
+  public static byte[] encodeBitmap(RoaringBitmap bitmap) {
+    ByteBuffer buffer = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
+    bitmap.serialize(buffer);
+    return buffer.array();
+  }
+
+  public static RoaringBitmap decodeBitmap(byte[] bytes) {
+    RoaringBitmap bitmap = new RoaringBitmap();
+    try {
+      bitmap.deserialize(ByteBuffer.wrap(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bitmap;
   }
 }

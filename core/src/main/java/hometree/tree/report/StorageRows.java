@@ -7,7 +7,6 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
-import hometree.model.RecordType;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.Fingerprint;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -15,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Maps the files that share their storage to one row. Fingerprints decide for the files that have
@@ -29,15 +29,14 @@ final class StorageRows {
   private final CopyGroups groups;
   private final Int2IntMap storageRowsByLink = new Int2IntOpenHashMap();
 
-  StorageRows(ReplicaSnapshot snapshot, CopyGroups groups) {
+  StorageRows(ReplicaSnapshot snapshot, CopyGroups groups, RoaringBitmap groupRecords) {
     this.snapshot = snapshot;
     this.table = snapshot.getTable();
     this.groups = groups;
     Map<Id, IntArrayList> rowsByGroup = new HashMap<>();
-    for (int row = 0; row < snapshot.getRowCount(); row++) {
-      if (table.getType(row) == RecordType.PROPERTY
-          && snapshot.isLive(row)
-          && table.getField(table.getRecord(row)).equals(Fields.LINK_GROUP)) {
+    for (int record : groupRecords) {
+      int row = snapshot.findRow(record);
+      if (row != NONE && snapshot.isLive(row)) {
         rowsByGroup
             .computeIfAbsent(Id.parse(table.readWinner(row).body().decodeText()), this::startGroup)
             .add(snapshot.findRow(table.getParentRecord(row)));
@@ -51,6 +50,13 @@ final class StorageRows {
    */
   int findStorageRow(int fileRow) {
     return storageRowsByLink.getOrDefault(fileRow, groups.findStorageRow(fileRow));
+  }
+
+  /** Returns at least the live rows for which {@link #findStorageRow} has a result. */
+  RoaringBitmap listSharedRows() {
+    RoaringBitmap rows = RoaringBitmap.bitmapOfUnordered(storageRowsByLink.keySet().toIntArray());
+    rows.or(groups.listSharedRows());
+    return rows;
   }
 
   private IntArrayList startGroup(Id group) {

@@ -101,6 +101,7 @@ public final class TreeIndex {
       }
     }
     state.copyIndex.prepareUpdates();
+    state.prepareUsage();
     return false;
   }
 
@@ -163,6 +164,9 @@ public final class TreeIndex {
     do {
       checkCancelled.run();
     } while (!state.sealSegments(Math.ceilDiv(ResourceBudget.PROCESS.getParallelism(), 2)));
+    if (current != null && mapping.appliesTo(current.table)) {
+      state.adoptIndexes(current, mapping);
+    }
     // A key may hold a record number, which only compaction preserves.
     state.prepareListings(
         current != null && mapping.appliesTo(current.table)

@@ -162,6 +162,11 @@ public final class DiskLayout {
     return adopted != null && adopted.contains(row);
   }
 
+  /** Returns the directories at which cycles are cut. */
+  public RoaringBitmap listCutRecords() {
+    return RoaringBitmap.bitmapOfUnordered(cutRecords.toIntArray());
+  }
+
   public boolean hasLostEntries() {
     return adoptedRows.containsKey(LOST);
   }
