@@ -114,17 +114,12 @@ class IndexImageTest {
   void restoresDerivedColumns() {
     restartReplica();
     writeDirectory();
-    deriveColumns();
-    writeImage();
-    writeDirectory();
-    int storedRowCount = replica.getSnapshot().getTable().getDerivedRowCount() / 64 * 64;
+    int storedRowCount = deriveColumns().getRowCount() / 64 * 64; writeImage(); writeDirectory();
 
     assertRestartUsesImage();
 
     RecordTable table = replica.getSnapshot().getTable();
-    assertThat(table.getDerivedRowCount()).isEqualTo(storedRowCount);
-    RowColumns columns = deriveColumns();
-    for (int row = 0; row < replica.getSnapshot().getRowCount(); row++) {
+    RowColumns columns = new RowColumns(table, Runnable::run); assertThat(columns.getRowCount()).isEqualTo(storedRowCount); columns.extendTo(replica.getSnapshot().getRowCount()); for (int row = 0; row < replica.getSnapshot().getRowCount(); row++) {
       RecordType type = table.getType(row);
       String name = type.isDiskEntry() ? Names.decodeName(table.readData(row)) : "";
       assertThat(columns.getNameHash(row)).isEqualTo(Names.computeHash(name));

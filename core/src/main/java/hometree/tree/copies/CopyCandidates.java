@@ -101,17 +101,21 @@ public final class CopyCandidates {
    * Files with equal sizes and mtimes have equal results.
    */
   public RoaringBitmap selectPossibleTwins(RoaringBitmap rows) {
-    if (rows.isEmpty()) {
-      return rows;
-    }
-    LongPredicate hasSize = createKeyFilter(rows, table::getSize);
-    IntToLongFunction getKey =
-        row -> HashCommon.murmurHash3(table.getSize(row)) + table.getModifiedMillis(row);
-    LongPredicate hasKey = createKeyFilter(rows, getKey);
-    return scanFiles(hasSize, row -> hasKey.test(getKey.applyAsLong(row)));
+    if (rows.isEmpty()) { return new RoaringBitmap(); } return scanFiles(createKeyFilter(rows, table::getSize), createTwinFilter(rows));
   }
 
-  /** Returns the live, nonempty files that pass both tests, which run in parallel. */
+  /** As {@link #selectPossibleTwins(RoaringBitmap)}, among {@code candidates}. */
+  public RoaringBitmap selectPossibleTwins(RoaringBitmap rows, RoaringBitmap candidates) {
+    return rows.isEmpty() ? new RoaringBitmap() : RoaringBitmap.bitmapOf(candidates.stream().filter(createTwinFilter(rows)).toArray());
+  }
+
+  private IntPredicate createTwinFilter(RoaringBitmap rows) {
+    IntToLongFunction getKey = row -> HashCommon.murmurHash3(table.getSize(row)) + table.getModifiedMillis(row);
+    LongPredicate hasKey = createKeyFilter(rows, getKey);
+    return row -> hasKey.test(getKey.applyAsLong(row));
+  }
+
+/** Returns the live, nonempty files that pass both tests, which run in parallel. */
   private RoaringBitmap scanFiles(LongPredicate sizeTest, IntPredicate rowTest) {
     return RowSelection.collectWords(
         0,
@@ -179,15 +183,15 @@ public final class CopyCandidates {
   private static LongPredicate createKeyFilter(RoaringBitmap rows, IntToLongFunction getKey) {
     long bitCount = rows.getLongCardinality() * FILTER_BITS_PER_FILE;
     int mask = Integer.highestOneBit(Math.clamp(bitCount, MIN_FILTER_BITS, Integer.MAX_VALUE)) - 1;
-    BitSet filter = new BitSet(mask + 1);
+    long[] filter = new long[(mask >>> 6) + 1];
     rows.forEach((int row) -> {
       long hash = HashCommon.murmurHash3(getKey.applyAsLong(row));
-      filter.set((int) hash & mask);
-      filter.set((int) (hash >>> Integer.SIZE) & mask);
+      // Both bits are in one word, so a test is one cache miss.
+ filter[((int) hash & mask) >>> 6] |= 1L << hash | 1L << (hash >>> Integer.SIZE);
     });
     return key -> {
       long hash = HashCommon.murmurHash3(key);
-      return filter.get((int) hash & mask) && filter.get((int) (hash >>> Integer.SIZE) & mask);
+      long word = filter[((int) hash & mask) >>> 6]; return (word >>> hash & word >>> (hash >>> Integer.SIZE) & 1) != 0;
     };
   }
 

@@ -74,13 +74,13 @@ public final class PossibleLinkIndex implements DerivedIndex.Definition<Possible
       }
     }
     CopyCandidates candidates = new CopyCandidates(snapshot, source.columns());
-    RoaringBitmap examinedRows = candidates.selectPossibleTwins(changedRows);
+    RoaringBitmap examinedRows = knownRowCount == 0 ? changedRows : candidates.selectPossibleTwins(changedRows);
     RoaringBitmap twinRows = candidates.selectPossibleLinks(examinedRows);
     RoaringBitmap uncomparedRows = new RoaringBitmap();
     twinRows.stream()
         .filter(row -> !Fingerprint.isRecorded(snapshot, row))
         .forEach(uncomparedRows::add);
-    twinRows.and(candidates.selectPossibleTwins(uncomparedRows));
+    twinRows = candidates.selectPossibleTwins(uncomparedRows, twinRows);
     twinRows.or(
         Bitmaps.intersectWords(
             RoaringBitmap.andNot(
