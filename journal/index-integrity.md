@@ -70,3 +70,11 @@ The next step is to verify a batch of rows per column instead of each value, and
 
 `FILES` seeds 330000017 and 330002044 and `DISKS` seed 330000755 failed with "no entry named" on a damaged index. The read had set the flag, and the API replaces such a refusal with `damaged_data`; the simulator's client did not.
 It now makes the same check. A phone's delta did lack it, because it is a POST: a damaged column of kinds reached the page. `DamagedDeltaTest` has both.
+
+## Rows and lines
+
+A revision is now read without verifying its 14 blocks, since its hash covers the same values with 32 bits and without an interval, and an entry is built from that revision instead of a second read.
+A page's check for clashing names probed every segment for each name, and verified two blocks for each probe: a seventh of a page's samples. A bucket is now one cache line with its own checksum, for 1.8 more bytes per row.
+
+[Commits gained about 8%](derived-indexes.md). The wrong guess was that pages would gain as much: they did not change measurably. A fifth of a page's samples still verify blocks, for the binary searches in the segments' orders, whose keys no hash covers.
+Blocks of 256 bytes would cut that, but their checksums and epochs would take 3% of the index on the heap, which a small device lacks at 30 million files.

@@ -114,12 +114,17 @@ class IndexImageTest {
   void restoresDerivedColumns() {
     restartReplica();
     writeDirectory();
-    int storedRowCount = deriveColumns().getRowCount() / 64 * 64; writeImage(); writeDirectory();
+    int storedRowCount = deriveColumns().getRowCount() / 64 * 64;
+    writeImage();
+    writeDirectory();
 
     assertRestartUsesImage();
 
     RecordTable table = replica.getSnapshot().getTable();
-    RowColumns columns = new RowColumns(table, Runnable::run); assertThat(columns.getRowCount()).isEqualTo(storedRowCount); columns.extendTo(replica.getSnapshot().getRowCount()); for (int row = 0; row < replica.getSnapshot().getRowCount(); row++) {
+    RowColumns columns = new RowColumns(table, Runnable::run);
+    assertThat(columns.getRowCount()).isEqualTo(storedRowCount);
+    columns.extendTo(replica.getSnapshot().getRowCount());
+    for (int row = 0; row < replica.getSnapshot().getRowCount(); row++) {
       RecordType type = table.getType(row);
       String name = type.isDiskEntry() ? Names.decodeName(table.readData(row)) : "";
       assertThat(columns.getNameHash(row)).isEqualTo(Names.computeHash(name));

@@ -101,21 +101,27 @@ public final class CopyCandidates {
    * Files with equal sizes and mtimes have equal results.
    */
   public RoaringBitmap selectPossibleTwins(RoaringBitmap rows) {
-    if (rows.isEmpty()) { return new RoaringBitmap(); } return scanFiles(createKeyFilter(rows, table::getSize), createTwinFilter(rows));
+    if (rows.isEmpty()) {
+      return new RoaringBitmap();
+    }
+    return scanFiles(createKeyFilter(rows, table::getSize), createTwinFilter(rows));
   }
 
   /** As {@link #selectPossibleTwins(RoaringBitmap)}, among {@code candidates}. */
   public RoaringBitmap selectPossibleTwins(RoaringBitmap rows, RoaringBitmap candidates) {
-    return rows.isEmpty() ? new RoaringBitmap() : RoaringBitmap.bitmapOf(candidates.stream().filter(createTwinFilter(rows)).toArray());
+    return rows.isEmpty()
+        ? new RoaringBitmap()
+        : RoaringBitmap.bitmapOf(candidates.stream().filter(createTwinFilter(rows)).toArray());
   }
 
   private IntPredicate createTwinFilter(RoaringBitmap rows) {
-    IntToLongFunction getKey = row -> HashCommon.murmurHash3(table.getSize(row)) + table.getModifiedMillis(row);
+    IntToLongFunction getKey =
+        row -> HashCommon.murmurHash3(table.getSize(row)) + table.getModifiedMillis(row);
     LongPredicate hasKey = createKeyFilter(rows, getKey);
     return row -> hasKey.test(getKey.applyAsLong(row));
   }
 
-/** Returns the live, nonempty files that pass both tests, which run in parallel. */
+  /** Returns the live, nonempty files that pass both tests, which run in parallel. */
   private RoaringBitmap scanFiles(LongPredicate sizeTest, IntPredicate rowTest) {
     return RowSelection.collectWords(
         0,
@@ -187,11 +193,12 @@ public final class CopyCandidates {
     rows.forEach((int row) -> {
       long hash = HashCommon.murmurHash3(getKey.applyAsLong(row));
       // Both bits are in one word, so a test is one cache miss.
- filter[((int) hash & mask) >>> 6] |= 1L << hash | 1L << (hash >>> Integer.SIZE);
+      filter[((int) hash & mask) >>> 6] |= 1L << hash | 1L << (hash >>> Integer.SIZE);
     });
     return key -> {
       long hash = HashCommon.murmurHash3(key);
-      long word = filter[((int) hash & mask) >>> 6]; return (word >>> hash & word >>> (hash >>> Integer.SIZE) & 1) != 0;
+      long word = filter[((int) hash & mask) >>> 6];
+      return (word >>> hash & word >>> (hash >>> Integer.SIZE) & 1) != 0;
     };
   }
 

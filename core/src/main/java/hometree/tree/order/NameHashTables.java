@@ -98,7 +98,7 @@ final class NameHashTables {
   }
 
   private int getBucket(int hash) {
-    return (char) hash * bucketCount >>> Character.SIZE;
+    return ((char) hash * bucketCount) >>> Character.SIZE;
   }
 
   private static int getValue(long[] line, int index) {

@@ -74,7 +74,8 @@ public final class PossibleLinkIndex implements DerivedIndex.Definition<Possible
       }
     }
     CopyCandidates candidates = new CopyCandidates(snapshot, source.columns());
-    RoaringBitmap examinedRows = knownRowCount == 0 ? changedRows : candidates.selectPossibleTwins(changedRows);
+    RoaringBitmap examinedRows =
+        knownRowCount == 0 ? changedRows : candidates.selectPossibleTwins(changedRows);
     RoaringBitmap twinRows = candidates.selectPossibleLinks(examinedRows);
     RoaringBitmap uncomparedRows = new RoaringBitmap();
     twinRows.stream()
