@@ -27,6 +27,9 @@ The former update of clutter compared epochs, which mean nothing to another proc
 Cached rules are not carried over. A compaction follows a third of all records changing, after which a scan is faster than an update, and only the four listings in use are evaluated ahead.
 The groups of copies keep their own logs, and a compaction still regroups them.
 
+The layout, from which every such index is derived, cannot be one itself. A start examined every directory and record to find revived directories and cycles; the image now has those few records.
+A start still reads every annotation, indexes the log of copies and checks the volume of each directory against it.
+
 ## Sums
 
 Storing every directory would take 3 million entries at 30 million files. A directory is stored only if its walk visits 256 rows besides stored subtrees, which bounds both the entries and any walk.

@@ -30,6 +30,7 @@ import hometree.tree.structure.DiskLayout;
 import hometree.tree.structure.FolderTree;
 import hometree.tree.structure.Links;
 import hometree.tree.structure.StoredFolders;
+import hometree.tree.structure.StoredLayout;
 import hometree.tree.usage.PossibleLinks;
 import hometree.tree.usage.SubtreeSums;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -105,6 +106,7 @@ public final class TreeState {
             snapshot,
             columns);
     layout = DiskLayout.derive(old == null ? null : old.layout, snapshot, changes);
+    StoredLayout.publishLayout(snapshot, layout);
     namespace =
         old != null && old.household == household
             ? old.namespace

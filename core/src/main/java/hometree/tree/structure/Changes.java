@@ -63,11 +63,21 @@ public final class Changes {
 
   /** Classifies the rows that the index image has columns for, and returns their number. */
   private int classifyDerivedRows(RowColumns columns) {
-    int wordCount = Math.min(columns.getRowCount(), snapshot.getRowCount()) / Long.SIZE;
+    StoredLayout stored = StoredLayout.takeRestored(table);
+    int rowCount = stored == null ? snapshot.getRowCount() : stored.rowCount();
+    int wordCount = Math.min(columns.getRowCount(), rowCount) / Long.SIZE;
     for (int index = 0; index < wordCount; index++) {
-      for (long rest = columns.getStructureWord(index); rest != 0; rest &= rest - 1) {
+      long directories = stored == null ? 0 : columns.getDirectoryWord(index);
+      for (long rest = columns.getStructureWord(index) & ~directories;
+          rest != 0;
+          rest &= rest - 1) {
         classifyRow(index * Long.SIZE + Long.numberOfTrailingZeros(rest));
       }
+    }
+    if (stored != null) {
+      stored.invalidParents().forEach((int record) -> parentCandidates.add(record));
+      stored.cutRecords().forEach((int record) -> cycleCandidates.add(record));
+      return wordCount * Long.SIZE;
     }
     // This stands in for the skipped files.
     for (int record = 0; wordCount > 0 && record < snapshot.getRecordCount(); record++) {

@@ -162,6 +162,10 @@ public final class DiskLayout {
     return adopted != null && adopted.contains(row);
   }
 
+  RoaringBitmap listInvalidParents() {
+    return RoaringBitmap.bitmapOfUnordered(invalidParents.toIntArray());
+  }
+
   /** Returns the directories at which cycles are cut. */
   public RoaringBitmap listCutRecords() {
     return RoaringBitmap.bitmapOfUnordered(cutRecords.toIntArray());
