@@ -644,7 +644,10 @@ public final class RecordTable {
     return winner;
   }
 
-  /** Returns {@link #isCompactTombstone}, after verifying the blocks that its short hash cannot replace. */
+  /**
+   * Returns {@link #isCompactTombstone}, after verifying the blocks that its short hash cannot
+   * replace.
+   */
   private boolean verifyCompactTombstone(int row) {
     listPackedColumns().forEach(column -> column.get(row));
     var _ = getRecordId(getRecord(row));

@@ -64,7 +64,7 @@ public final class RowMapping {
 
   /** Returns the rows of the copy of {@link #getSourceSnapshot}. */
   public int countRetainedRows() {
-    return countRetainedBefore(sourceRowCount);
+    return countRetainedBefore(sourceSnapshot.getRowCount());
   }
 
   /** Returns the retained {@code rows}, as rows of the copy. */
