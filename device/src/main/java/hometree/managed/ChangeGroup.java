@@ -199,8 +199,17 @@ final class ChangeGroup {
   }
 
   private void renameEntry(VolumePath source, VolumePath target) throws IOException {
-    directories.createDirectories(target.getParent());
-    Files.move(directories.resolvePath(source), directories.resolvePath(target), ATOMIC_MOVE);
+    try {
+      directories.createDirectories(target.getParent());
+      Files.move(directories.resolvePath(source), directories.resolvePath(target), ATOMIC_MOVE);
+    } catch (NoSuchFileException e) {
+      if (directories.readAttributes(source) == null) {
+        throw e;
+      }
+      // The FUSE driver of exFAT refuses a name with ENOENT.
+      throw new InvalidPathException(
+          target.toString(), "the volume's file system does not allow this name");
+    }
   }
 
   /** Another group, or a process that was killed, may have created an ancestor without a sync. */

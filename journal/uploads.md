@@ -1,0 +1,28 @@
+# Uploads
+
+The tree had no way to take a file. An upload must be durable with its record and its SHA-256 before it is acknowledged,
+and a paired phone must write only in its directory. The options below were weighed by reasoning; only the chosen ones were built.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Staying inside the root | `SecureDirectoryStream`; native `*at` calls; a descriptor used through `/proc/self/fd` | The last. The first has no `mkdir` or `link`, and the second repeats the JDK's file operations. Other systems check each directory without a descriptor |
+| Keeping the old file | Two renames and an intent log; a hard link, then one rename | The link. Two renames leave an instant without the name, and need recovery. exFAT has no links, so there the old file is copied |
+| Few syncs for many files | `syncfs`; concurrent fsyncs | Concurrent fsyncs, which the journal commits together. `syncfs` also waits for every other program's writes |
+| Who writes the record | The upload, in its own transaction; the scanner, on request | The scanner. It stays the only writer, so markers, drives, identity and capture dates need no second implementation. It costs a second commit for the digest, which a group of files shares |
+| Who may make a volume writable | A replicated property; that and a file on the disk | Both. With the property alone, a stolen member could make a host write in an ordinary volume |
+| Quota | A counter for each phone; the size of the directory | The directory, derived from records, versions and reservations. A counter must survive crashes and moves, and would not fall when the owner files photos elsewhere. Phones that share a directory share its usage |
+| Identity of a resumed upload | Its SHA-256; its path and size | Path and size, with the digest in the last part. Hashing then overlaps sending, and a picker that changes mtimes does no harm |
+| tus | The library; `offset` on one `PUT` | `offset`. The library stores the parts where they arrive, and that member is often not the host |
+| Expiry of versions | After a time if another copy exists; never | Never. The other copy can vanish afterwards, and versions count towards the quota |
+
+## Wrong guesses
+
+- exFAT was expected to refuse `a:b` with EINVAL. Its FUSE driver answers ENOENT, which reached the client as 404.
+- An acknowledged path was the path on the disk. The tree lists a name that looks like one of its own suffixed names under a further suffix, so that path did not resolve.
+- `Trip/` and `TRIP/` in one upload became two directories with suffixes. Parents are now resolved in the tree.
+- The first quota ignored the parents that an upload creates, so one empty file could bring 1,500 directories.
+
+## Measurements
+
+`experiments/uploads/measure.py` compares `put` with plain TCP on a shaped link, and times a photo until three devices list it in "Photos 2019".
+On a machine with a load of about 90 on 32 cores, 30 photos of 20 KB took 0.15 s in the median and 0.53 s at worst, from the start of the request.
