@@ -31,7 +31,10 @@ export function isSecured({ deliveredMillis, receipts, isReplicated }) {
 /** Callers must not modify the result. */
 export async function readOutbox() {
   const [edits, overflow] = [await readDatabaseEdits(), readOverflow().edits];
-  return overflow.length > 0 ? [...edits, ...overflow] : edits;
+  if (overflow.length === 0) return edits;
+  // After a kill, the overflow can still hold edits that have moved to the database.
+  const storedIds = new Set(edits.map((edit) => edit.deliveryId));
+  return [...edits, ...overflow.filter((edit) => !storedIds.has(edit.deliveryId))];
 }
 
 /** @returns {{nextSequence: number, edits: Stores["outbox"][]}} */
@@ -67,19 +70,35 @@ async function readDatabaseEdits() {
   }));
 }
 
-/** @param {OutboxChanges} changes */
-export function writeOutbox(changes) {
+/**
+ * Resolves to whether the added edits have overflowed. A browser writes localStorage to its disk
+ * seconds later, so the caller must not confirm those until a member has them.
+ * @param {OutboxChanges} changes
+ * @param {boolean} [mayOverflow]
+ */
+export function writeOutbox(changes, mayOverflow = false) {
   return navigator.locks.request("outbox-store", async () => {
-    // No edit may precede one that has overflowed.
-    const isOverflowing = readOverflow().edits.some((edit) => !edit.error);
-    writeOverflow(isOverflowing ? changes : { ...changes, added: [] });
-    if (isOverflowing && changes.added) return;
-    try {
-      await writeDatabase(changes);
-    } catch (error) {
-      if (!changes.added || !isStorageFull(error)) throw error;
+    if (!changes.added) {
       writeOverflow(changes);
+      await writeDatabase(changes);
+      return false;
     }
+    // The edits that have overflowed earlier must stay ahead of these.
+    const earlier = (await readOutbox()).filter(
+      ({ sequence }) => sequence >= FIRST_OVERFLOW_SEQUENCE,
+    );
+    const moved = earlier.map((edit) =>
+      JSON.parse(JSON.stringify({ ...edit, sequence: undefined })),
+    );
+    try {
+      await writeDatabase({ added: [...moved, ...changes.added] });
+    } catch (error) {
+      if (!mayOverflow || !isStorageFull(error)) throw error;
+      writeOverflow(changes);
+      return true;
+    }
+    writeOverflow({ deletedSequences: readOverflow().edits.map(({ sequence }) => sequence) });
+    return false;
   });
 }
 

@@ -93,8 +93,12 @@ async function storeMissingEditTimes() {
   }
 }
 
-/** @param {NewEdit[]} edits */
-export async function appendEdits(edits) {
+/**
+ * Resolves once `edits` are in the database or, if that is full, on a member.
+ * @param {NewEdit[]} edits
+ * @param {boolean} [isOnline]
+ */
+export async function appendEdits(edits, isOnline = false) {
   const retainedEdits = Map.groupBy(
     (await readEdits()).filter((edit) => edit.receipts),
     (edit) => edit.request.id,
@@ -103,7 +107,17 @@ export async function appendEdits(edits) {
     ...addEditTime(linkOwnChanges(edit, retainedEdits)),
     deliveryId: createDeliveryId(edit.request.id),
   }));
-  return writeOutbox({ added });
+  if (!(await writeOutbox({ added }, isOnline))) return;
+  try {
+    await deliverEdits();
+  } catch (error) {
+    const ids = new Set(added.map((edit) => edit.deliveryId));
+    const pending = (await readEdits()).filter(
+      (edit) => ids.has(edit.deliveryId) && isPending(edit),
+    );
+    await deleteEdits(pending.map((edit) => edit.sequence));
+    throw error;
+  }
 }
 
 /**

@@ -107,10 +107,11 @@ async function routeWrite(manifest, method, operation, options) {
     throw new ApiError("forbidden", "this phone is paired for reading only");
   const isQueued =
     edits &&
-    (await appendEdits(edits).then(
+    (await appendEdits(edits, !connection.signal.aborted).then(
       () => true,
       (error) => {
         // Without a stored tree, the browser may deny all storage.
+        if (error instanceof ApiError || error?.name === "TimeoutError") throw error;
         if (manifest && (!isStorageFull(error) || connection.signal.aborted)) throw error;
       },
     ));
