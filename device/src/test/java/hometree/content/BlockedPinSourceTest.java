@@ -9,8 +9,9 @@ import hometree.model.Id;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pins while the disk of one source does not answer. */
 class BlockedPinSourceTest extends ContentTestBase {
@@ -18,12 +19,16 @@ class BlockedPinSourceTest extends ContentTestBase {
 
   private final CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
 
-  @BeforeEach
-  void pinBlockedSource() {
+  /** An owner first hashes, one at a time, the files that have no recorded digest. */
+  private void pinBlockedSource(boolean hasDigests) {
     for (int index = 0; index < 40; index++) {
-      nas.volume.createFile("blocked-" + index, BYTES);
+      Id file = nas.volume.createFile("blocked-" + index, BYTES);
+      if (hasDigests) {
+        var _ = nas.content.getDigest(file, "blocked-" + index);
+      }
     }
     household.replicateAll();
+    nas.volume.successfulOpenCount.set(0);
     AtomicInteger blockedOpenCount = new AtomicInteger();
     nas.volume.beforeOpen =
         () -> {
@@ -31,7 +36,7 @@ class BlockedPinSourceTest extends ContentTestBase {
           unblocked.join();
         };
     laptop.pins.addPin("/Devices/nas", false);
-    waitUntil("the downloads block", () -> blockedOpenCount.get() >= 4);
+    waitUntil("the source blocks", () -> blockedOpenCount.get() >= (hasDigests ? 4 : 1));
   }
 
   @AfterEach
@@ -39,8 +44,10 @@ class BlockedPinSourceTest extends ContentTestBase {
     unblocked.complete(true);
   }
 
-  @Test
-  void otherSourceIsFetchedAndFollowed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void otherSourceIsFetchedAndFollowed(boolean hasDigests) {
+    pinBlockedSource(hasDigests);
     Id first = phone.volume.createFile("first", BYTES);
     household.replicateAll();
     laptop.pins.addPin("/Devices", false);
@@ -58,6 +65,7 @@ class BlockedPinSourceTest extends ContentTestBase {
 
   @Test
   void downloadsThatEndAfterAnUnpinAreReleased() {
+    pinBlockedSource(/* hasDigests= */ true);
     laptop.pins.removePin("/Devices/nas");
     unblockSource();
 
