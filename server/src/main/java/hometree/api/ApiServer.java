@@ -93,9 +93,10 @@ public final class ApiServer implements AutoCloseable {
     this.node = node;
     addressFile = new AddressFile(node);
     owner = new Credential(loadToken(node.getStateDirectory()), Route.Role.OWNER);
+    // Nothing is started before the address is bound, so that the caller can try another.
+    listener = new HttpListener(address, null);
     lan = new LanAccess(node, this::startListener);
     partIndexes = new PartIndexCache(node, lan::listGrants);
-    listener = new HttpListener(address, null);
     url = "http://" + Address.of(address.getAddress(), listener.getPort());
     LoginCodes loginCodes = new LoginCodes(InstantSource.system());
     // Without the accounts, another user could follow the redirect with a collected cookie.

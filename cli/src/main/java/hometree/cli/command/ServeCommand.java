@@ -3,13 +3,14 @@ package hometree.cli.command;
 import hometree.api.ApiServer;
 import hometree.cli.output.Formats;
 import hometree.cli.output.Logging;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.node.Node;
 import hometree.transport.TransportOptions;
 import hometree.transport.address.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,11 +89,14 @@ final class ServeCommand implements Callable<Integer> {
       if (!hasRestarted) {
         runDespiteFullDisk("open the log files", () -> Logging.logToFiles(home));
       }
-      InetSocketAddress address = api == null ? selectApiAddress(home) : api.resolve();
-      try (ApiServer server = ApiServer.start(node, address)) {
+      int previousPort = readPreviousPort(home);
+      try (ApiServer server =
+          api == null
+              ? startOnFreePort(node, previousPort)
+              : ApiServer.start(node, api.resolve())) {
         String url = server.getUrl();
         int port = URI.create(url).getPort();
-        if (api == null && port != address.getPort()) {
+        if (api == null && port != previousPort) {
           runDespiteFullDisk(
               "save the API port",
               () -> Files.writeString(home.resolve(API_PORT_FILE), port + "\n"));
@@ -119,15 +123,26 @@ final class ServeCommand implements Callable<Integer> {
     }
   }
 
-  /** Prefers the port of the previous run, which keeps WebDAV and browser bookmarks valid. */
-  private static InetSocketAddress selectApiAddress(Path home) {
+  /** Prefers {@code previousPort}, which keeps WebDAV and browser bookmarks valid. */
+  private static ApiServer startOnFreePort(Node node, int previousPort) {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket probe =
-        new ServerSocket(
-            Integer.parseInt(Files.readString(home.resolve(API_PORT_FILE)).strip()), 1, loopback)) {
-      return new InetSocketAddress(loopback, probe.getLocalPort());
-    } catch (IOException | IllegalArgumentException e) {
-      return new InetSocketAddress(loopback, 0);
+    try {
+      return ApiServer.start(node, new InetSocketAddress(loopback, previousPort));
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.INVALID_REQUEST) {
+        throw e;
+      }
+      return ApiServer.start(node, new InetSocketAddress(loopback, 0));
+    }
+  }
+
+  /** Returns the API's port in the previous run, or 0. */
+  private static int readPreviousPort(Path home) {
+    try {
+      int port = Integer.parseInt(Files.readString(home.resolve(API_PORT_FILE)).strip());
+      return port > 0 && port <= Address.MAX_PORT ? port : 0;
+    } catch (IOException | NumberFormatException e) {
+      return 0;
     }
   }
 }
