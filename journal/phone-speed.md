@@ -91,6 +91,20 @@ Profiles of one phone with 3 million files, at load averages of 35 to 125, chose
 | A tag cost dozens of transactions, and requests for the sidebar and details that a phone does not show | Those load once they are displayed. The manifest is cached between polls, and replaced parts are deleted 2 s later. Not measured alone |
 | Every request woke the service worker | Static routes, where the browser has them. Not measured alone |
 
+Together, on an idle machine, with a million files, 100,000 changes and two phones, in three alternating runs against `0e4c89e8`. The household grew with each run, and the older version ran first.
+
+| | Before | After |
+|---|---|---|
+| A tag, except the first | 0.61 to 1.9 s | 0.25 to 0.50 s |
+| The first tag after a backlog; after a restart | 2.3 to 8.5 s; 4.3 to 5.5 s | 2.8 to 5.4 s; 3.6 to 8.5 s |
+| Offline: a search | 3.1 to 4.3 s | 1.3 to 2.6 s |
+| Offline: all photos by name | 2.3 to 2.6 s | 1.2 to 2.0 s |
+| Offline: the start | 4.9 to 6.1 s | 4.3 to 5.6 s |
+| Backlog | 6.7, 8.7 and 10.1 s | 5.8, 6.8 and 9.3 s |
+| First sync | 27, 30 and 32 s | 28, 26 and 33 s |
+
+The ranges of the last three overlap. A first sync gained nothing: the browser process saves what the trigrams and the copy into a pack cost the renderer.
+
 A pack is rewritten once half of it is unused, and on a limited phone once any of it is, so that an entry which has left its folders does not stay.
 
 CPU time of all of Chromium's processes for 48 MB, at a load average of 33:
