@@ -54,7 +54,7 @@ That first confirmed such an edit offline too, and a kill lost it: Chromium writ
 A link whose duplicate is superseded in another folder is now not listed, and a link edit is based on all earlier ones of its entry, because each may have gone to another duplicate.
 The first version required the other folder's link to be removed, which a later link undid.
 
-**Leases.** A limited phone's [lease](bug-limited-phone-note-refused-after-own-edit.md) was stored on one member. It is now a property of the entry. Its digest has the timestamps and values of annotations instead of their revisions, which differ between duplicates.
+**Leases.** A limited phone's [lease](bugs/limited-phone-note-refused-after-own-edit.md) was stored on one member. It is now a property of the entry. Its digest has the timestamps and values of annotations instead of their revisions, which differ between duplicates.
 
 ## Pending edits listed differently from delivered ones
 

@@ -31,12 +31,12 @@ In runs 1 to 4, other work kept the host's load average between 30 and 200, and 
 |---|---|---|---|---|---|---|
 | 1 | 14 | None | **No** | **73.5 s** | **15.1 s** | Not recorded |
 | 2 | 7 | None | **No** | 43.6 s | **10.6 s** | **10.7 s** |
-| 3 | 7 | [Scanners](bug-read-waits-for-first-view.md), [comparer](bug-comparer-writes-after-deadline.md), [clutter](bug-listing-waits-for-clutter.md) | **No** | 43.3 s | Under 3 s | **6.0 s**, all after a start |
-| 4 | 14 | Also [emptied directories](bug-emptied-directory-keeps-entries-after-reinstall.md) | Yes | 41.0 s | **15.0 s** | **14.2 s** |
+| 3 | 7 | [Scanners](bugs/read-waits-for-first-view.md), [comparer](bugs/comparer-writes-after-deadline.md), [clutter](bugs/listing-waits-for-clutter.md) | **No** | 43.3 s | Under 3 s | **6.0 s**, all after a start |
+| 4 | 14 | Also [emptied directories](bugs/emptied-directory-keeps-entries-after-reinstall.md) | Yes | 41.0 s | **15.0 s** | **14.2 s** |
 | 5 | 14 | `d89e075a` | Yes | 50.9 s | **4.0 s** | **10.1 s** |
 | 6 | 14 | `4cc79ded` | Yes | 53.4 s | **12.8 s** | Not kept |
-| 7 | 14 | `ee211a57`, with thread dumps | [**No**](bug-reinstalled-device-lists-old-mtime.md) | 47.3 s | **5.5 s** | **10.8 s** |
-| 8 | 14 | `9eb3631e`: also [folders](bug-folder-edit-decodes-subtree.md), [verification](bug-volume-change-verifies-index-per-rule.md) | Yes | 51.3 s | 2.9 s | **9.2 s** |
+| 7 | 14 | `ee211a57`, with thread dumps | [**No**](bugs/reinstalled-device-lists-old-mtime.md) | 47.3 s | **5.5 s** | **10.8 s** |
+| 8 | 14 | `9eb3631e`: also [folders](bugs/folder-edit-decodes-subtree.md), [verification](bugs/volume-change-verifies-index-per-rule.md) | Yes | 51.3 s | 2.9 s | **9.2 s** |
 
 No run lost a write, returned a wrong byte or went back. A busy host completes fewer writes (10,155 in run 4, against 17,874 on separate machines), which shortens a phone's recovery.
 
@@ -45,7 +45,7 @@ Their thread dumps show progress, with several commits per pass, and no lock. Ru
 One phone's last read in run 4 began after the others had exited.
 
 Run 5 had 29 violations, all of deadlines: 27 of 25,199 listings, and 2 reads. The check saturates the host by itself: during each slow listing, the device's threads ran for about 2 s per second and waited for a core for 5 to 12 s.
-Of those listings, 24 were whole directories of the mount, which [fetched too much](bug-slow-mount-listing-refetches-entries.md), and 24 began within 20 s of a start. One read waited 4.0 s for a connected phone, which then lost power.
+Of those listings, 24 were whole directories of the mount, which [fetched too much](bugs/slow-mount-listing-refetches-entries.md), and 24 began within 20 s of a start. One read waited 4.0 s for a connected phone, which then lost power.
 The other got its first byte 3.1 s after the request, while its owner was down. The phones read up to 16 GB each from their disks, because their index does not fit their page cache.
 
 Runs 6 to 8 had the host to themselves, and 105, 104 and 54 violations of P2. Most slow listings of run 8 began within 20 s of a start. Two reads waited 3.4 and 4.2 s for a disconnected owner, which was not traced.

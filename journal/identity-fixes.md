@@ -1,7 +1,7 @@
 # Wrong matches that the disk could have told
 
 [The table](identity-table.md) lost, so each known wrong match was examined for evidence that a scanner had and did not use.
-Those without any have [a defined outcome](bug-undecidable-moves.md). Each symptom had a test or a case that failed before its fix.
+Those without any have [a defined outcome](bugs/undecidable-moves.md). Each symptom had a test or a case that failed before its fix.
 
 | Symptom | Unused evidence | Fix | Test |
 |---|---|---|---|
@@ -53,8 +53,8 @@ In `DISKS` 910000034 on that commit, the ancestor had a real copy of the only fi
 | Seed | Trace | Result |
 |---|---|---|
 | 51010892 | A directory was replaced by its copy, which reused the inode number of its own subdirectory. A notified pass settled the name, but the full pass still held it, and waited for a listing. `Pass.adoptMoveTargets` took that entry for the subdirectory's new place, deferred the subdirectory as nested, and listed it again, without end. Those listings precede the full pass's, so a read hung | Fixed: a pass adopts only unsettled names. `ConcurrentPassesTest` |
-| 51002476 | A stopped device's annotated file was swapped with a file that was seconds old, and trashed. That is a save through a temporary file. The inode came back, and the scanner correctly moved the link to it | [Defined](bug-undecidable-moves.md). The final state is what the person meant. The oracle requires an annotation to stay on each entry that showed it at the end of a round, also after a correction; it was left as it is |
-| 51006364 | Without notifications, a file moved to another volume and was saved there with a backup, before any scan. An unrelated file took its old path 35 s later | [Defined](bug-undecidable-moves.md): the old content exists only under a backup name, as after a save |
+| 51002476 | A stopped device's annotated file was swapped with a file that was seconds old, and trashed. That is a save through a temporary file. The inode came back, and the scanner correctly moved the link to it | [Defined](bugs/undecidable-moves.md). The final state is what the person meant. The oracle requires an annotation to stay on each entry that showed it at the end of a round, also after a correction; it was left as it is |
+| 51006364 | Without notifications, a file moved to another volume and was saved there with a backup, before any scan. An unrelated file took its old path 35 s later | [Defined](bugs/undecidable-moves.md): the old content exists only under a backup name, as after a save |
 
 ## Unused seeds after these fixes
 

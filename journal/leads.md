@@ -15,16 +15,16 @@ Suspicions from the tests of 0.2.0 and the reviews of later fixes. A lead with a
 | Lead | Result |
 |---|---|
 | A damaged table footer loses batches | The [mirror](mirrored-store.md) replaces that copy. `StoreDamageSweepTest` truncates and deletes each file. Damage to both copies is a known issue |
-| A salvage deletes the batches of lost devices | [Fixed](bug-salvage-deletes-intact-unsynced-edits.md) |
-| Invitations, baselines and volumes outlive a failed fsync | [Fixed](bug-retried-offline-edit-lost-after-failed-fsync.md) |
-| After a salvage, a later folder appears without an earlier disk change | [Open](bug-salvaged-folder-precedes-disk-change.md), but only after damage to both copies. A salvage leaves disk entries to the scanner, which records them anew, as after a restore |
+| A salvage deletes the batches of lost devices | [Fixed](bugs/salvage-deletes-intact-unsynced-edits.md) |
+| Invitations, baselines and volumes outlive a failed fsync | [Fixed](bugs/retried-offline-edit-lost-after-failed-fsync.md) |
+| After a salvage, a later folder appears without an earlier disk change | [Open](bugs/salvaged-folder-precedes-disk-change.md), but only after damage to both copies. A salvage leaves disk entries to the scanner, which records them anew, as after a restore |
 | A rule edit in a bundle of 0.1.0 shows no conflict | The edit stays in the folder's record. `LegacyFolderEdits` writes the conflict once its author is upgraded or retired, because a second writer could reopen it |
-| `commitPin` and `writeMarker` sync no directory | `commitPin` does now, and so does [the marker's write](bug-power-loss-makes-pool-an-old-copy.md) |
-| A browser that loses its cookie wipes its tree | [Fixed](bug-old-pairing-url-wipes-new-pairing.md) |
-| Idle open files make devices serve caches unconfirmed | The owner [no longer refuses streams](bug-open-files-make-owner-unreachable.md) |
-| "Ready for your trip" stays after full storage has deleted the tree | A pin is ready only [for a stored snapshot](bug-ready-for-trip-before-sync.md) |
+| `commitPin` and `writeMarker` sync no directory | `commitPin` does now, and so does [the marker's write](bugs/power-loss-makes-pool-an-old-copy.md) |
+| A browser that loses its cookie wipes its tree | [Fixed](bugs/old-pairing-url-wipes-new-pairing.md) |
+| Idle open files make devices serve caches unconfirmed | The owner [no longer refuses streams](bugs/open-files-make-owner-unreachable.md) |
+| "Ready for your trip" stays after full storage has deleted the tree | A pin is ready only [for a stored snapshot](bugs/ready-for-trip-before-sync.md) |
 | `readVerifiedPage` zeroes a short page | The checksum covers the whole stored length, so padding passes only where the page had zeroes |
-| Over 256 scattered deliveries conflict | Receipts are now kept for each entry, and [the page keeps within their history](bug-phone-edit-conflicts-with-own-base.md) |
+| Over 256 scattered deliveries conflict | Receipts are now kept for each entry, and [the page keeps within their history](bugs/phone-edit-conflicts-with-own-base.md) |
 | `a**/` and `?` differ from git | hometree follows git's manual: other consecutive stars are ordinary ones, and `?` is one character. git itself lets `a**/` cross directories, and matches one byte |
 
 ## Not settled

@@ -95,7 +95,7 @@ These are seeds of `298e23a` unless a commit is named.
 | Unknown | `ChainGrouper.regroupChains` never returned, probably on a cycle that a flipped bit had formed. Each step of a chain must now lead to an earlier node, so the loop ends and a cycle is reported as damage (`FingerprintChainsTest`). The seed was not replayed |
 
 The fixes of 1090176, 1107484 and 1111452 need the moved file to be annotated already. A deleted file without annotations leaves a bare tombstone,
-so the fault of 1107484 was possible with such a second holder, until [its verdict was stored](bug-unannotated-second-holder-of-path.md).
+so the fault of 1107484 was possible with such a second holder, until [its verdict was stored](bugs/unannotated-second-holder-of-path.md).
 
 ## Seeds from 70,000,000
 
@@ -110,7 +110,7 @@ A core runs about 13,000 `FILES` seeds an hour. Each explained failure has a `bu
 | `f6764732` | 8,000 from 70,060,000 | 0 |
 | `d1ff9c5b` | 28,000 from 70,070,000 | 7 |
 
-70045558 has [a defined outcome](bug-undecidable-moves.md).
+70045558 has [a defined outcome](bugs/undecidable-moves.md).
 
 ## Seeds from 90,000,000
 
@@ -122,10 +122,10 @@ These failed on `5ebc067d`, and replay only there.
 |---|---|---|
 | | 90005191, 90019918, 90020538, 90037101, 90043152, 90043338, 90064926 | A write that kept size and mtime left the fingerprint of another hard link |
 | | 90020745, 90051398, 90067370 | The same. The first fix missed these, because it required a digest of the written name |
-| | 90023856, 90030783, 90031240, 90037319, 90049342, 90052152, 90054596, 90072470 | [The disk was swapped during a pass](bug-disk-swapped-during-pass-is-recorded.md) |
-| 90018852 | | [An ignored directory was listed again](bug-ignored-directory-is-listed-again.md) |
-| 90019464, 90037172 | 90045267 | [A problem outlived its ancestor](bug-problem-outlives-its-ancestor.md) |
-| 90056148 | 90012253, 90039010, 90062324 | [A damaged index was not repaired, or hid a deletion](bug-damaged-index-is-not-repaired.md) |
+| | 90023856, 90030783, 90031240, 90037319, 90049342, 90052152, 90054596, 90072470 | [The disk was swapped during a pass](bugs/disk-swapped-during-pass-is-recorded.md) |
+| 90018852 | | [An ignored directory was listed again](bugs/ignored-directory-is-listed-again.md) |
+| 90019464, 90037172 | 90045267 | [A problem outlived its ancestor](bugs/problem-outlives-its-ancestor.md) |
+| 90056148 | 90012253, 90039010, 90062324 | [A damaged index was not repaired, or hid a deletion](bugs/damaged-index-is-not-repaired.md) |
 
 They pass with their fixes applied as patches. Of the swapped disks only 90049342 was replayed, because the other fixes change the random draws.
 
@@ -136,52 +136,52 @@ but the first fix below changes the random draws of each run with a full disk, s
 
 | `FILES` | `DISKS` | Cause |
 |---|---|---|
-| 90014031, 90034489 | 90060050, 90066716 | [A failed write appeared at a later start](bug-failed-write-appears-at-a-later-start.md) |
-| | 90012690 | [A salvaged edit superseded an unseen value](bug-salvaged-edit-supersedes-concurrent-equal-value.md) |
-| 90064840 | | A salvaged note preceded its anchor, so a peer briefly listed it as missing without a name. [The anchor is now written first](bug-salvaged-note-without-anchor-stays-missing.md) |
-| 90007745 | 90026436, 90046227, 90048586, 90059315, 90059559, 90059737, 90068357 | [A future timestamp hid a save](bug-future-timestamp-hides-a-save.md) |
-| | 90004400, 90017786, 90025173, 90025402, 90026309, 90028628, 90055095, 90055261, 90059405, 90067755 | [A drive's hosts disagreed on which file has an ID](bug-swap-on-a-drive-changes-ids-with-the-host.md) |
-| 90072046 | 90031814 | [An outdated sample matched](bug-outdated-sample-matches-other-directory.md) |
-| 90002959 | 90060475 | [A false duplicate blocked a move](bug-false-duplicate-blocks-directory-move.md) |
-| 90010441, 90021223 | | [A recorded digest was ignored](bug-recorded-digest-is-ignored.md) |
-| | 90000489 | [A closed conflict blocked a digest](bug-closed-conflict-blocks-digest.md) |
-| 90033586 | | [A swap was followed by a rotation](bug-swap-and-rotation-share-annotations.md) |
-| 90065416 | | [An older file matched a vacant path](bug-linked-older-file-matches-vacant-path.md) |
-| | 90048785 | [A temporary copy passed for a move](bug-late-deletion-of-temporary-copy-blocks-path.md) |
+| 90014031, 90034489 | 90060050, 90066716 | [A failed write appeared at a later start](bugs/failed-write-appears-at-a-later-start.md) |
+| | 90012690 | [A salvaged edit superseded an unseen value](bugs/salvaged-edit-supersedes-concurrent-equal-value.md) |
+| 90064840 | | A salvaged note preceded its anchor, so a peer briefly listed it as missing without a name. [The anchor is now written first](bugs/salvaged-note-without-anchor-stays-missing.md) |
+| 90007745 | 90026436, 90046227, 90048586, 90059315, 90059559, 90059737, 90068357 | [A future timestamp hid a save](bugs/future-timestamp-hides-a-save.md) |
+| | 90004400, 90017786, 90025173, 90025402, 90026309, 90028628, 90055095, 90055261, 90059405, 90067755 | [A drive's hosts disagreed on which file has an ID](bugs/swap-on-a-drive-changes-ids-with-the-host.md) |
+| 90072046 | 90031814 | [An outdated sample matched](bugs/outdated-sample-matches-other-directory.md) |
+| 90002959 | 90060475 | [A false duplicate blocked a move](bugs/false-duplicate-blocks-directory-move.md) |
+| 90010441, 90021223 | | [A recorded digest was ignored](bugs/recorded-digest-is-ignored.md) |
+| | 90000489 | [A closed conflict blocked a digest](bugs/closed-conflict-blocks-digest.md) |
+| 90033586 | | [A swap was followed by a rotation](bugs/swap-and-rotation-share-annotations.md) |
+| 90065416 | | [An older file matched a vacant path](bugs/linked-older-file-matches-vacant-path.md) |
+| | 90048785 | [A temporary copy passed for a move](bugs/late-deletion-of-temporary-copy-blocks-path.md) |
 | 90026362 | 90016481 | After the clock was set back, `MatchVetoes` withdrew a correct edge. That was fixed soon after `5ebc067d` |
 | 90010547 | | The oracle. A directory was annotated and moved under a new name before any file was recorded in it. The oracle counted a file that was listed at its previous path as its content |
-| 90031111, 90033588 | 90006466, 90032576 | Defined: [another history leaves the same records](bug-undecidable-moves.md#other-histories-that-leave-the-same-records) |
+| 90031111, 90033588 | 90006466, 90032576 | Defined: [another history leaves the same records](bugs/undecidable-moves.md#other-histories-that-leave-the-same-records) |
 
 ## Later seeds
 
 | `DISKS` | Commit | Cause |
 |---|---|---|
-| 97000093 | Shortly after `e835de51` | [A directory reused an inode number](bug-reused-directory-inode-takes-id.md) |
-| 110001266, 110027839; 130000160 | `299f956d`; `c3b91d4c` | [Clock skew hid a renamed move](bug-clock-skew-hides-renamed-move.md) |
-| 110028258; 130027464, both of `FILES` | `299f956d`; `c3b91d4c` | [A restored device moved an ID to a backup](bug-restored-device-moves-id-to-backup.md) |
-| 127000725 | `ee211a57` | [The first host revived a replaced directory](bug-first-host-revives-replaced-directory.md) |
-| 130008983, 130009127, 130011355, 130017389, 130020288 | `c3b91d4c` | [A former host's clock hid a change](bug-former-hosts-clock-hides-a-change.md) |
-| 110002836 | `299f956d` | [Defined](bug-undecidable-moves.md): a swapped and trashed file passed for a save, and took its note back when it returned. The oracle also requires the note on the other file. `SaveOrMoveTest.swappedFileThatReturnsFromTheTrashTakesItsTagBack` |
+| 97000093 | Shortly after `e835de51` | [A directory reused an inode number](bugs/reused-directory-inode-takes-id.md) |
+| 110001266, 110027839; 130000160 | `299f956d`; `c3b91d4c` | [Clock skew hid a renamed move](bugs/clock-skew-hides-renamed-move.md) |
+| 110028258; 130027464, both of `FILES` | `299f956d`; `c3b91d4c` | [A restored device moved an ID to a backup](bugs/restored-device-moves-id-to-backup.md) |
+| 127000725 | `ee211a57` | [The first host revived a replaced directory](bugs/first-host-revives-replaced-directory.md) |
+| 130008983, 130009127, 130011355, 130017389, 130020288 | `c3b91d4c` | [A former host's clock hid a change](bugs/former-hosts-clock-hides-a-change.md) |
+| 110002836 | `299f956d` | [Defined](bugs/undecidable-moves.md): a swapped and trashed file passed for a save, and took its note back when it returned. The oracle also requires the note on the other file. `SaveOrMoveTest.swappedFileThatReturnsFromTheTrashTakesItsTagBack` |
 | 110007755; 130031787 | `299f956d`; `c3b91d4c` | A restored device recorded a file again before it synced. It [now waits](single-writer.md): `RestoredStateTest.fileOfALostScanKeepsItsId`. After `volume accept`, both IDs resolve |
-| 110029511 of `FILES` | `299f956d` | [A directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number). [Its generation](bug-reused-directory-inode-takes-id.md#generations) now decides; without one the outcome is defined |
-| 130005879, 130034477; 130006458, 130010707, both of `FILES` | `c3b91d4c` | [Later changes outdated the evidence](bug-evidence-expires-before-match.md) |
+| 110029511 of `FILES` | `299f956d` | [A directory returned to its inode number](bugs/undecidable-moves.md#a-directory-that-returns-to-its-inode-number). [Its generation](bugs/reused-directory-inode-takes-id.md#generations) now decides; without one the outcome is defined |
+| 130005879, 130034477; 130006458, 130010707, both of `FILES` | `c3b91d4c` | [Later changes outdated the evidence](bugs/evidence-expires-before-match.md) |
 | 130027486, 130034042 | `c3b91d4c` | Not examined. They pass with the fixes above |
 | 130008577 | `c3b91d4c` | A drive changed hosts before a refilled path was matched. [The time of the deletion is now a record](identity-fixes.md): `HostClockSkewTest.nextHostFollowsAFileThatWasDeletedAndWrittenAgain` |
-| 130025037 | `c3b91d4c` | Without birth times, a directory's copy took its path and was emptied between two scans. [Its generation](bug-reused-directory-inode-takes-id.md#generations) now decides; without one the outcome is [defined](bug-undecidable-moves.md) |
+| 130025037 | `c3b91d4c` | Without birth times, a directory's copy took its path and was emptied between two scans. [Its generation](bugs/reused-directory-inode-takes-id.md#generations) now decides; without one the outcome is [defined](bugs/undecidable-moves.md) |
 | 127003705 of `FILES` | `c3b91d4c` | Fails `ReplicasConverge` because of the simulator's reduced limits. A transfer of 369 chunks with a window of one chunk and a round trip of about 150 ms needs 56 s, and changes of its source took the rest. It progressed throughout |
-| 130043844 | `da2e4a3d` | [A restored device moved an ID to a backup](bug-restored-device-moves-id-to-backup.md) |
+| 130043844 | `da2e4a3d` | [A restored device moved an ID to a backup](bugs/restored-device-moves-id-to-backup.md) |
 | 130054004 | `da2e4a3d` | As 110007755 |
 | 130047825, 130048244, 130052156, 130053497 | `c3b91d4c` | Not examined. They pass on `da2e4a3d` |
-| 130064816 of `FILES`; 140011142 of `RECORDS` | `c3b91d4c`; `da2e4a3d` | [A write met an undecodable row](bug-undecodable-row-fails-writes.md) |
-| 140003543 | `da2e4a3d` | [A hard link was displaced in a volume that was added again](bug-readded-volume-displaces-sources.md#a-hard-link) |
-| 140008610, 140024686 | `da2e4a3d` | [A former host's clock hid a change](bug-former-hosts-clock-hides-a-change.md) |
-| 140010932 | `da2e4a3d` | [A cycle of renames passed for a save](bug-rename-cycle-shares-annotations.md) |
-| 140015277, 140025289 | `da2e4a3d` | [Defined](bug-undecidable-moves.md): [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
+| 130064816 of `FILES`; 140011142 of `RECORDS` | `c3b91d4c`; `da2e4a3d` | [A write met an undecodable row](bugs/undecodable-row-fails-writes.md) |
+| 140003543 | `da2e4a3d` | [A hard link was displaced in a volume that was added again](bugs/readded-volume-displaces-sources.md#a-hard-link) |
+| 140008610, 140024686 | `da2e4a3d` | [A former host's clock hid a change](bugs/former-hosts-clock-hides-a-change.md) |
+| 140010932 | `da2e4a3d` | [A cycle of renames passed for a save](bugs/rename-cycle-shares-annotations.md) |
+| 140015277, 140025289 | `da2e4a3d` | [Defined](bugs/undecidable-moves.md): [a directory moved into its backup](bugs/directory-moved-into-its-backup.md) |
 | 140012624 | `da2e4a3d` | Before it synced, a restored device took a later file at a path for a save. It now waits, also on a read-only volume: `RestoredStateTest.laterFileOfEqualSizeIsNotRecordedBeforeTheFirstSync` |
 | 140026975 | `da2e4a3d` | A move under clock skew was displaced in a volume that was added again. [Fixed](identity-fixes.md): `ReaddedVolumeTest.annotatedTargetOfAMoveGetsTheTagDespiteClockSkew` |
-| 156001719 of `FILES` | `6b702648` | [Defined](bug-undecidable-moves.md): [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
-| 156100359 | `6b702648` | [A next host's clock blocked a match by path](bug-former-hosts-clock-hides-a-change.md) |
-| 156101203 of `FILES` | `6b702648` | [A path's first holder was forgotten](bug-forgotten-first-holder-of-path.md) |
+| 156001719 of `FILES` | `6b702648` | [Defined](bugs/undecidable-moves.md): [a directory moved into its backup](bugs/directory-moved-into-its-backup.md) |
+| 156100359 | `6b702648` | [A next host's clock blocked a match by path](bugs/former-hosts-clock-hides-a-change.md) |
+| 156101203 of `FILES` | `6b702648` | [A path's first holder was forgotten](bugs/forgotten-first-holder-of-path.md) |
 | 156201071 of `FILES` | `6b702648` | [Traced and fixed](#the-last-open-seeds) |
 | 500167; 170002508 | `6b702648`; `ce3628d8` | [Traced and fixed](#the-last-open-seeds) |
 | 156002862 | `6b702648` | A restored device whose clock was set back matched a reused path. [Fixed](single-writer.md#a-path-that-is-reused-after-a-lost-deletion): `RestoredStateTest.pathReusedAfterLostDeletionGetsNoTagThoughTheClockWasSetBack` |
@@ -190,15 +190,15 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 
 | `FILES` | Cause |
 |---|---|
-| 130049021 | [Clock skew hid a move from the match by path](bug-clock-skew-hides-move-from-path-match.md) |
-| 140007419 | [A write went through a new link, without birth times](bug-write-through-new-link-without-birth-times.md) |
-| 140023833 | [A restored device took a swap for two saves](bug-restored-device-takes-swap-for-saves.md) |
-| 140028232 | [A sample matched although the inode was found](bug-sample-matches-despite-inode.md) |
-| 140030667 | [A similar file in the parent blocked a second move](bug-lookalike-in-parent-blocks-second-move.md) |
-| 130065320 | [A directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number). [Its generation](bug-reused-directory-inode-takes-id.md#generations) now decides; without one the outcome is defined |
-| 140001961 | [A directory's copy lost the sampled file before it took the path](bug-copy-loses-sampled-file-before-replacement.md) |
-| 140010575 | [Defined](bug-undecidable-moves.md): [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
-| 140018167 | A save after a lost swap was recorded under the other ID. [Fixed](bug-save-after-lost-swap-takes-other-id.md) |
+| 130049021 | [Clock skew hid a move from the match by path](bugs/clock-skew-hides-move-from-path-match.md) |
+| 140007419 | [A write went through a new link, without birth times](bugs/write-through-new-link-without-birth-times.md) |
+| 140023833 | [A restored device took a swap for two saves](bugs/restored-device-takes-swap-for-saves.md) |
+| 140028232 | [A sample matched although the inode was found](bugs/sample-matches-despite-inode.md) |
+| 140030667 | [A similar file in the parent blocked a second move](bugs/lookalike-in-parent-blocks-second-move.md) |
+| 130065320 | [A directory returned to its inode number](bugs/undecidable-moves.md#a-directory-that-returns-to-its-inode-number). [Its generation](bugs/reused-directory-inode-takes-id.md#generations) now decides; without one the outcome is defined |
+| 140001961 | [A directory's copy lost the sampled file before it took the path](bugs/copy-loses-sampled-file-before-replacement.md) |
+| 140010575 | [Defined](bugs/undecidable-moves.md): [a directory moved into its backup](bugs/directory-moved-into-its-backup.md) |
+| 140018167 | A save after a lost swap was recorded under the other ID. [Fixed](bugs/save-after-lost-swap-takes-other-id.md) |
 
 ## Earlier sweeps
 
@@ -247,7 +247,7 @@ Each was replayed on its own commit, and reduced to a test that failed on the cu
 |---|---|---|---|
 | `DISKS` 910000034 | A directory moved below one that had a copy of the only file of its predecessor's sample, and passed for a sorted subdirectory. The reduced history showed a second fault: the predecessor then matched that parent, which got the tag (A3) | A predecessor whose complete sample lacks the subdirectory has not sorted anything. Its sample matches no later selection that existed beside a successor | `SubdirectoryCopiesTest.directoryIsFollowedBelowCopiesOfItsFormerFiles` |
 | `DISKS` 500167 | A rotated file moved to a drive whose host's clock was 2.4 hours behind. The drive then came to the source's device, which looked for the old content only around its own time | `ReplacedContentMatcher` also searches by each former host's clock, among that host's records | `HostClockSkewTest.rotatedFileThatMovedToADriveIsFollowedByItsNextHost` |
-| `DISKS` 170002508 | Without birth times, a directory's temporary copy reused its inode number and took its ID | [The generation](bug-reused-directory-inode-takes-id.md#generations) | `cases/identity/reused_directory_inode_takes_id.py` |
+| `DISKS` 170002508 | Without birth times, a directory's temporary copy reused its inode number and took its ID | [The generation](bugs/reused-directory-inode-takes-id.md#generations) | `cases/identity/reused_directory_inode_takes_id.py` |
 | `FILES` 156201071 | A directory with a removed link yielded its target to a likelier origin: a directory that had its only file among four others | An origin needs half of its own sample in the target | `ReaddedVolumeTest.tagThatLostToADismissalFollowsADirectoryThatMovedMeanwhile` |
 
 Wrong guess: 156201071 was first blamed on the dismissal alone, and a test of only that passed.
@@ -260,8 +260,8 @@ On `44697ba6`, about 10,000 seeds of `FILES` and 8,000 of `DISKS` from 310,000,0
 |---|---|---|
 | `DISKS` 310006528 | A directory was emptied, and later deleted. Its sample had a timestamp in the future, so the emptying seemed not to have happened yet, and a new directory with a copy of its file got the annotations (A3) | Fixed: the emptied sample holds the time. `DirectoryEvidenceTest.laterCopyOfAFileThatLeftADeletedDirectoryGetsNoTag` |
 | `DISKS` 310005357 | Two files were swapped and one was rewritten, unscanned, on a next host whose clock was behind. Both revisions got raised timestamps, so the old content did not count as having appeared with the save | Fixed: `WriteTimes` also stores the time of a save with a raised timestamp, and candidates are dated by it. `HostClockSkewTest.swappedFileThatWasRewrittenWithItsOwnContentKeepsTheTag`. Such a save had always counted as just made, so a copy of its old content got the tag an hour later (A3): `copyOfTheContentBeforeASaveAnHourAgoGetsNoTag` |
-| `FILES` 310008804, and 330002177 on a later build | A file with a scanned hard link was rotated. Before a scan, its directory was replaced by a copy, or the rotated file moved to another volume | [Defined](bug-undecidable-moves.md): a save and a copy of the link leave the same disks, so the annotations stay at the name. The oracle lacks that rule |
-| `FILES` 310009734 | A directory moved under a new name into its backup, which had shared its annotations since the owner's store was damaged | [Defined](bug-undecidable-moves.md): moving its files into a new subdirectory of the backup makes the same calls. The annotations stay on the backup. The oracle does not excuse this variant, in which the backup's file had been swapped |
+| `FILES` 310008804, and 330002177 on a later build | A file with a scanned hard link was rotated. Before a scan, its directory was replaced by a copy, or the rotated file moved to another volume | [Defined](bugs/undecidable-moves.md): a save and a copy of the link leave the same disks, so the annotations stay at the name. The oracle lacks that rule |
+| `FILES` 310009734 | A directory moved under a new name into its backup, which had shared its annotations since the owner's store was damaged | [Defined](bugs/undecidable-moves.md): moving its files into a new subdirectory of the backup makes the same calls. The annotations stay on the backup. The oracle does not excuse this variant, in which the backup's file had been swapped |
 | `DISKS` 320000069 | A device with a read-only volume was restored, and took a later file at a deleted one's path for a save before it had synced | [Defined](single-writer.md#a-path-that-is-reused-after-a-lost-deletion): a snapshot's rollback leaves no trace, and the sync repairs it (`RestoredStateTest.reusedPathWithoutATraceOnTheDiskIsASaveUntilTheFirstSync`). The simulator restores only the store, so its index image was newer. A start does not take that for a rollback, because a restored state directory has the older image too |
 
 ## The oracle's exemptions

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A member that had not heard of a theft accepted the thief's retirements for good; see [the bug](bug-stolen-device-retires-others.md). With relays, the thief no longer has to be in the house.
+A member that had not heard of a theft accepted the thief's retirements for good; see [the bug](bugs/stolen-device-retires-others.md). With relays, the thief no longer has to be in the house.
 The thief holds a device key and can run a modified program: it can write records in any device's name, enrol further keys, and send notices that have no author.
 
 ## Options

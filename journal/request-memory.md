@@ -28,4 +28,4 @@ Medians in ms from a Python client, three alternating runs at a load average nea
 
 A body reserved its heap after the first 4 KiB, so ten stalled uploads of 100 KB held a phone's whole share, and a stalled bundle held the import lock.
 Reserving bytes as they arrive (not built) only moves the limit: a client can stall after 15 MB. A body is now received into an unlinked file first.
-On a full disk it is [received into the heap](bug-large-body-refused-on-full-disk.md).
+On a full disk it is [received into the heap](bugs/large-body-refused-on-full-disk.md).

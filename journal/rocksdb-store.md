@@ -84,5 +84,5 @@ The variable skips RocksDB's run-time detection of the C library.
 
 ## Later changes
 
-"A valid record after an invalid one" was the wrong test: see [the missing unsynced page](bug-power-loss-during-checkpoint-loses-saved-edits.md). It now applies only without a readable `SYNCED`.
+"A valid record after an invalid one" was the wrong test: see [the missing unsynced page](bugs/power-loss-during-checkpoint-loses-saved-edits.md). It now applies only without a readable `SYNCED`.
 The store is also [kept twice](mirrored-store.md), which pays the second fsync that was rejected above.

@@ -74,7 +74,7 @@ Families still merge for good and transitively. The checker on real processes st
 `compact-without-verifying` is planted again, and `skip-fsync` fails `SystemFaultsIT`.
 
 `DISKS` used to treat a drive's move to a host with another time as a clock jump. Without that excuse, 8 of 6,000 seeds from 91,100,000 failed A3 on `18d5608c`.
-Since [the correction of future timestamps](bug-future-timestamp-hides-a-save.md) none of 4,000 does, and the excuse is gone. `HostClockSkewTest` has the steps of 91100552.
+Since [the correction of future timestamps](bugs/future-timestamp-hides-a-save.md) none of 4,000 does, and the excuse is gone. `HostClockSkewTest` has the steps of 91100552.
 `--low-caps` leaves out the caps that are documented to change a verdict, such as 16 matches, and is not part of CI.
 
 `EditsSupersedeWhatTheySaw` expected a salvaged duplicate among an edit's parents only while its superseded counterpart was in the bounded history (`RECORDS` seed 90052941 on `5ebc067d`).

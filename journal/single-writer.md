@@ -95,7 +95,7 @@ So the simulator no longer needs them, but each one decides a history that can s
 Size and mtime alone were rejected: a copy with preserved times would take the annotations of a file that was then edited. The search reads every row once per directory with such a pair; it was not timed.
 Queuing the destination for a later pass was tried first, and left a name listed twice in between.
 
-A file that was moved and also edited is found by its inode among the other scan's newer files. A save after a lost swap [has its own repair](bug-save-after-lost-swap-takes-other-id.md).
+A file that was moved and also edited is found by its inode among the other scan's newer files. A save after a lost swap [has its own repair](bugs/save-after-lost-swap-takes-other-id.md).
 
 While the disk is absent, its host merges only what the attached repair would merge whatever the disk holds (`AbsentDiskMerge`). Unlike `AbsentDriveRepair` it deletes nothing for being unseen, and its revisions lose to every concurrent one, since the disk may be at an unsynced host.
 Hiding one of two equal names in the tree was rejected: directories would need a union in listings, searches and sums.

@@ -1,7 +1,7 @@
 """Prints what Linux reveals, without a lease, about a mapped write and about a write through a new hard link.
 
-Run it as root with a directory on ext4. See journal/bug-read-lease-refuses-nonblocking-writer.md and
-journal/bug-rewritten-hard-link-stays-a-copy.md.
+Run it as root with a directory on ext4. See journal/bugs/read-lease-refuses-nonblocking-writer.md and
+journal/bugs/rewritten-hard-link-stays-a-copy.md.
 """
 
 import ctypes

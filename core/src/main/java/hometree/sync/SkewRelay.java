@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the clock skew of each device and passes it on, so that it reaches every peer before that
- * device's changes do. See {@code journal/bug-clock-skew-hides-renamed-move.md}.
+ * device's changes do. See {@code journal/bugs/clock-skew-hides-renamed-move.md}.
  */
 final class SkewRelay {
   private static final Logger LOG = LoggerFactory.getLogger(SkewRelay.class);
