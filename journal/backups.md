@@ -47,6 +47,9 @@ The catalog records a change before its bytes arrive, so that a restore can name
 The second run waited 149 CPU-seconds for its host. The first backup wins because hundreds of files share a commit of the file system's journal. The change loses: its time includes reconnecting,
 a rescan of the source and about 0.25 s for starting `backup wait`, and each replaced file is kept as a version. It was not profiled, and nothing has been tried. A restore syncs each file on one of eight threads.
 
+With `--files 1000000 --median-bytes 100 --heap 256m`, once, in a memory file system on a machine at a load average near 100, the first backup took 750 s and two changes of 1% took 10.9 and 9.2 s.
+Each result equalled its source. A restore of that size was not run.
+
 ## Wrong guesses
 
 - A folder of `copies:1` looked like the natural source. Each file leaves it once it is backed up, so such a rule is refused.
