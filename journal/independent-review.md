@@ -148,8 +148,20 @@ A stream may wait 4 s for its next bytes, because twelve reads share each uplink
 | `44697ba6` | A read paused for 4.6 to 4.8 s when its relay froze or dropped its streams | |
 | `95eeca08` | With full storage, an edit bypassed the outbox and was lost with a restored member | It needs two faults |
 | `d8c7d5dc` | A live listing lacked the phone's own edit, if a stored part was damaged, or if storage was full and its member had been restored | Each needs two faults |
+| `0e4c89e8` | With full storage, a confirmed edit was lost when the browser was killed, because Chromium writes `localStorage` seconds later. This review had suggested that overflow | The fix for `95eeca08` caused it |
 
 `DamagedIndexIsRepaired` had come to excuse any exception once the index was marked as damaged. It again excuses only `damaged_data`.
+
+### The last runs
+
+| Check | Commit | Run | Result |
+|---|---|---|---|
+| `away_check.py` | `0c44fed0` | 240 s, seed 6: 9 faults, 1,287 successful reads | No violation |
+| `backup_check.py` | `0c44fed0` | 130 s, seed 4: 10 faults, 364 acknowledged uploads, 22 restores | No violation |
+| `phone_check.py` | `c5c3149f` | 200 s, seed 4: 53 faults | **Failed**, in two ways |
+
+- A phone with full storage was killed within 4 s of five tags and three notes, and their member was restored before it had synced. They were lost, and later edits showed without them. The manual names this limit; the check does not excuse it.
+- **Open:** after a restore of its member, a phone's note stayed as a conflict of that phone's next note, which had replaced it. Nothing was lost. The cause was not traced.
 
 ### Planted faults
 
