@@ -48,6 +48,6 @@ The transitions now replicate, and a member with a newer database replaces them.
 
 The oracle of A1 to A4 is new. A1 has no exemption for lack of evidence. A3 requires an annotation to follow only if some evidence outlasted the round,
 and takes two files as related for good once one took the other's path with no inode to tell them apart. So it accepts the
-[documented case](../docs/volumes.md#how-annotations-follow-a-file) in which a new file gets the annotations of one that left.
+[documented case](../docs/matching.md#how-annotations-follow-a-file) in which a new file gets the annotations of one that left.
 Converged states get up to five attempts. A4 is checked only in them, and only against false copies.
 Its device count is bounded by the devices that hold the bytes, and no longer by those of the listed copies: that is A4, but not the report's consistency.

@@ -100,7 +100,7 @@ A file that was moved and also edited is found by its inode among the other scan
 While the disk is absent, its host merges only what the attached repair would merge whatever the disk holds (`AbsentDiskMerge`). Unlike `AbsentDriveRepair` it deletes nothing for being unseen, and its revisions lose to every concurrent one, since the disk may be at an unsynced host.
 Hiding one of two equal names in the tree was rejected: directories would need a union in listings, searches and sums.
 
-No fix can exist for the rest, and [the manual](../docs/identity.md#two-scans-of-one-disk) states each outcome:
+No fix can exist for the rest, and [the manual](../docs/matching.md#two-scans-of-one-disk) states each outcome:
 
 | History | Its twin | Test |
 |---|---|---|

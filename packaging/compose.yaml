@@ -1,4 +1,4 @@
-# A NAS as a device: see docs/nas.md.
+# A NAS as a device: see docs/guides/nas.md.
 services:
   hometree:
     image: hometree

@@ -1,4 +1,4 @@
-"""Devices meet again at their relay after the home's router gets another public address (docs/away.md).
+"""Devices meet again at their relay after the home's router gets another public address (docs/guides/away.md).
 
 No device sees a local event, and the old connections are silently dead. `--control` keeps the address.
 """

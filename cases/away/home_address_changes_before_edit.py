@@ -1,4 +1,4 @@
-"""After the home gets another public address, the NAS sends an edit first, and then reads (docs/away.md).
+"""After the home gets another public address, the NAS sends an edit first, and then reads (docs/guides/away.md).
 
 It dialed a new link with its dead registration, which ended during the read. `--control` keeps the address.
 """

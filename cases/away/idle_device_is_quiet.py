@@ -1,4 +1,4 @@
-"""An idle laptop that is away sends and receives at most 0.5 MB an hour (docs/away.md).
+"""An idle laptop that is away sends and receives at most 0.5 MB an hour (docs/guides/away.md).
 
 It uses two relays and discovery. Two members at home run and four do not. `--control` has none that does not.
 """

@@ -1,4 +1,4 @@
-"""With one port forwarded to the NAS, laptops that are away join, sync and read with the desktop (docs/away.md).
+"""With one port forwarded to the NAS, laptops that are away join, sync and read with the desktop (docs/guides/away.md).
 
 One laptop leaves before anybody knows the public address, and is given it. Another joins from the hotel, with an
 invitation of the desktop. `--control` uses cone NATs instead of symmetric ones.

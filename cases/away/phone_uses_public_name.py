@@ -1,4 +1,4 @@
-"""A phone that is paired under a local name syncs and reads at the NAS's public name once it is away (docs/away.md).
+"""A phone that is paired under a local name syncs and reads at the NAS's public name when away (docs/guides/away.md).
 
 Trigger: the local name stops resolving. --control omits that.
 """

@@ -1,4 +1,4 @@
-"""`remote enable` maps a port through which a laptop joins and reads, and `disable` removes it (docs/away.md).
+"""`remote enable` maps a port through which a laptop joins and reads, and `disable` removes it (docs/guides/away.md).
 
 The router gets no request before that, loses its mappings once, and later is itself behind a NAT. `--control` keeps
 the mappings.

@@ -1,4 +1,4 @@
-"""Through a relay on port 443, a laptop joins, syncs and reads in both directions, over one link (docs/away.md).
+"""Through a relay on port 443, a laptop joins, syncs and reads in both directions, over one link (docs/guides/away.md).
 
 Both sites are behind a symmetric NAT, and the hotel passes only TCP port 443. At home again, the laptop connects
 directly. With `--control` the hotel passes every port.

@@ -1,6 +1,6 @@
 """A photo that is replaced by one of equal size and mtime gets its new capture date and thumbnail.
 
-Promise: "Save by renaming a temporary file over the original: Same ID, new revision" (docs/volumes.md); "a second
+Promise: "Save by renaming a temporary file over the original: Same ID, new revision" (docs/matching.md); "a second
 pass reads the date of each new or changed photo" (docs/media.md). Trigger: a save by rename that preserves the size
 and mtime of a file without a copy, as `exiftool -P -AllDates+=...` or `-Orientation=...` does. `--control` does not
 preserve the mtime. Cause: EntryRecorder took the new inode for a copy and requested no date.

@@ -150,7 +150,7 @@ def describe_faults(faults: list[Event]) -> str:
 
 
 def check_read_failures(events: list[Event]) -> Iterator[str]:
-    """P2, docs/away.md: a read fails only without a route, so never while the second relay works."""
+    """P2, docs/guides/away.md: a read fails only without a route, so never while the second relay works."""
     for read in select_events(events, "read"):
         faults = list_faults(events, read)
         is_outdated = read["listed_size"] != read["disk_size"] and read.get("error") == "revision_changed"

@@ -10,4 +10,4 @@
 
 **Test.** `ContraryEvidenceTest.fileThatWasSwappedWithAnIgnoredCopyGetsNothingFromItsOriginal`. `fileThatWasSwappedWithAnIgnoredCopyOfEqualSizeGetsNothingFromItsOriginal` is expected to fail.
 
-**Related lead.** An ignored entry counts as deleted. Ignoring a tagged empty directory therefore passed its tag to one of that name that had just stopped being ignored, exactly as `rmdir` did. That is the known issue of [matches by name](../../docs/volumes.md#how-annotations-follow-a-file).
+**Related lead.** An ignored entry counts as deleted. Ignoring a tagged empty directory therefore passed its tag to one of that name that had just stopped being ignored, exactly as `rmdir` did. That is the known issue of [matches by name](../../docs/matching.md#how-annotations-follow-a-file).

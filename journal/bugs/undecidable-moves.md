@@ -1,7 +1,7 @@
 # Histories that leave the same observations
 
 A scanner sees names, inodes, sizes, times and bytes, at the moments at which it scans. If two histories give it the same, and a person wants different results of them, no rule serves both.
-[The manual](../../docs/identity.md#when-the-disk-does-not-tell) states the outcome of each pair. Tests without a class are in `IdentityLimitsTest`. The notes below the table, and their test names, are from when these were open.
+[The manual](../../docs/matching.md#when-the-disk-does-not-tell) states the outcome of each pair. Tests without a class are in `IdentityLimitsTest`. The notes below the table, and their test names, are from when these were open.
 
 "Same calls" means that both make the same system calls, and only the intent differs. "Same disks" means that the calls differ between two scans. A notification reports a name, but not the inode or bytes that it had, and a stopped device gets none.
 
