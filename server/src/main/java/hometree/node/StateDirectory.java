@@ -1,6 +1,5 @@
 package hometree.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
@@ -11,12 +10,10 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.platform.Platform;
 import hometree.store.DirectorySync;
-import hometree.store.DirectoryTrees;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -30,10 +27,8 @@ import org.slf4j.LoggerFactory;
  * written last, so a directory without it holds no device, whatever else is in it.
  */
 public final class StateDirectory implements AutoCloseable {
-  private static final String FORMAT_FILE = "format";
-
   /** Holds disk space for {@link #writeFileUsingReserve}. */
-  private static final String RESERVE_FILE = "reserve";
+  static final String RESERVE_FILE = "reserve";
 
   /** XFS refuses even a rename unless several hundred KiB are free. */
   private static final int RESERVE_BYTES = 1 << 20;
@@ -57,17 +52,6 @@ public final class StateDirectory implements AutoCloseable {
           "store",
           "store-mirror");
 
-  private static final String FORMAT = "hometree state 5";
-
-  /**
-   * Subsets of {@link #FORMAT}. Their programs would take newer records for damage and drop them.
-   * The empty text is left by an upgrade on a full disk, and those programs refuse it too.
-   */
-  private static final List<String> PREVIOUS_FORMATS =
-      List.of("hometree state 1", "hometree state 2", "hometree state 3", "hometree state 4", "");
-
-  private static final List<String> FORMATS_WITHOUT_MIRROR = PREVIOUS_FORMATS.subList(0, 3);
-
   private final Path path;
   private final StateLock lock;
   private final RevocationLog revocationLog;
@@ -80,7 +64,7 @@ public final class StateDirectory implements AutoCloseable {
 
   /** Returns whether {@code home} holds a device. */
   public static boolean isInitialized(Path home) {
-    return Files.exists(home.resolve(FORMAT_FILE));
+    return Files.exists(home.resolve(StateFormat.FILE_NAME));
   }
 
   /** Locks {@code home}, which must hold a device in a known format, and upgrades that. */
@@ -93,75 +77,17 @@ public final class StateDirectory implements AutoCloseable {
               + " \"hometree join CODE --name NAME\" first");
     }
     try {
-      String format = new String(Files.readAllBytes(home.resolve(FORMAT_FILE)), UTF_8);
-      boolean isPrevious = PREVIOUS_FORMATS.contains(format.strip());
-      if (!isPrevious && !format.strip().equals(FORMAT)) {
-        throw new HometreeException(
-            ErrorCode.UNSUPPORTED_VERSION,
-            "%s has an unknown format (expected \"%s\" in the file \"%s\"): upgrade hometree"
-                .formatted(home, FORMAT, FORMAT_FILE));
-      }
+      int version = StateFormat.readVersion(home);
       StateDirectory directory = lock(home);
-      if (isPrevious) {
-        if (FORMATS_WITHOUT_MIRROR.contains(format.strip())) {
-          directory.deleteStaleMirror();
-        }
-        directory.overwriteFormat(FORMAT + "\n");
-        directory.createInitialReserve();
+      try {
+        StateFormat.migrateDirectory(directory, version);
+      } catch (IOException e) {
+        directory.close();
+        throw e;
       }
       return directory;
     } catch (IOException e) {
       throw createFailure(home, e);
-    }
-  }
-
-  /**
-   * Programs before 0.3.0 write only the primary store, so a mirror beside their format has
-   * survived the restore of their backup, and would pass for the newer copy. Unlocks on a failure.
-   */
-  private void deleteStaleMirror() throws IOException {
-    try {
-      DirectoryTrees.deleteRecursively(getMirrorPath());
-      DirectorySync.syncDirectory(path);
-    } catch (IOException e) {
-      close();
-      throw e;
-    }
-  }
-
-  /**
-   * Changes one byte in place, which is atomic. Where that needs free space, as on btrfs, and there
-   * is none, empties the file instead. Unlocks on a failure.
-   */
-  private void overwriteFormat(String format) throws IOException {
-    try (FileChannel channel = FileChannel.open(path.resolve(FORMAT_FILE), WRITE)) {
-      try {
-        Channels.newOutputStream(channel).write(format.getBytes(UTF_8));
-      } catch (IOException e) {
-        channel.truncate(0);
-      }
-      channel.force(true);
-    } catch (IOException e) {
-      close();
-      throw e;
-    }
-  }
-
-  /**
-   * Version 0.1.0 kept no reserve, so a dump of the store's options, which is never read, is used.
-   */
-  private void createInitialReserve() {
-    Path reserve = path.resolve(RESERVE_FILE);
-    try (DirectoryStream<Path> dumps = Files.newDirectoryStream(getStorePath(), "OPTIONS-*")) {
-      for (Path dump : dumps) {
-        if (!Files.exists(reserve)) {
-          Platform.detectPlatform().restrictToOwner(dump);
-          Files.move(dump, reserve);
-        }
-      }
-    } catch (IOException e) {
-      LoggerFactory.getLogger(StateDirectory.class)
-          .debug("cannot create {}: {}", reserve, e.toString());
     }
   }
 
@@ -343,7 +269,7 @@ public final class StateDirectory implements AutoCloseable {
 
   /** Declares that every other file is complete. */
   void markInitialized() {
-    writeFile(FORMAT_FILE, (FORMAT + "\n").getBytes(UTF_8));
+    writeFile(StateFormat.FILE_NAME, StateFormat.encodeVersion());
     Path parent = path.getParent();
     try {
       if (parent != null && Files.isReadable(parent)) {
