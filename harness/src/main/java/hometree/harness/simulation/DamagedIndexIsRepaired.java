@@ -4,7 +4,6 @@ import static hometree.harness.simulation.EventQueue.SECOND;
 
 import hometree.harness.Counters;
 import hometree.harness.InvariantViolation;
-import hometree.index.BlockVerifier;
 import hometree.index.DamagedIndexException;
 import hometree.index.RecordTable;
 import hometree.model.ErrorCode;
@@ -74,7 +73,7 @@ final class DamagedIndexIsRepaired {
    * Returns whether the index is damaged, and the API would say so in answer to {@code failure}.
    */
   boolean explainsFailure(RuntimeException failure) {
-    return (isSuspect() || replica.getSnapshot().getTable().isDamaged())
+    return isSuspect()
         && (failure instanceof HometreeException
                 ? failure
                 : replica.getSnapshot().getTable().diagnoseFailure(failure))
@@ -84,16 +83,16 @@ final class DamagedIndexIsRepaired {
 
   /** Sends a client's first request after the damage, which must not fail as an internal error. */
   private static void listTree(SimulatedProcess process) {
-    BlockVerifier verifier = process.indexDamage.replica.getSnapshot().getTable().getVerifier();
+    RecordTable table = process.indexDamage.replica.getSnapshot().getTable();
     try {
-      try {
-        process.runBlockingTask(() -> new TreeWalk(process.tree.getView()));
-      } finally {
-        // As the API does before a refusal. Damage that no read has found explains nothing.
-        verifier.requireIntact();
-      }
+      process.runBlockingTask(() -> new TreeWalk(process.tree.getView()));
     } catch (RuntimeException e) {
-      if (!process.indexDamage.explainsFailure(e)) {
+      // The API replaces a refusal with damaged_data only if a read has found the damage.
+      boolean isReplacedRefusal =
+          e instanceof HometreeException refusal
+              && refusal.getCode().getHttpStatus() < 500
+              && table.isDamaged();
+      if (!isReplacedRefusal && !process.indexDamage.explainsFailure(e)) {
         throw new AssertionError(
             "listing the damaged index of " + process.machine + " failed: " + e, e);
       }
