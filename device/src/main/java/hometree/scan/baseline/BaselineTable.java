@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -66,6 +67,11 @@ public final class BaselineTable {
   private BitSet expiringSlots = new BitSet();
   private int firstFreeSlot;
 
+  // A status reads these without the lock, which a load holds for seconds.
+  private final AtomicInteger usedCount = new AtomicInteger();
+  private final AtomicInteger expiringCount = new AtomicInteger();
+  private final AtomicInteger queuedCount = new AtomicInteger();
+
   public BaselineTable(Replica replica, Id volume) {
     RecordTable columnSource = replica.getSnapshot().getTable();
     this.store = replica.getStore();
@@ -94,6 +100,9 @@ public final class BaselineTable {
     slotsByIdentity.clear();
     List.of(usedSlots, allocatedSlots, captureDateQueue, expiringSlots).forEach(BitSet::clear);
     firstFreeSlot = 0;
+    expiringCount.set(0);
+    usedCount.set(0);
+    queuedCount.set(0);
     store.scan(
         startKey(volume).toByteArray(),
         (key, value) -> {
@@ -121,8 +130,9 @@ public final class BaselineTable {
     }
   }
 
-  public synchronized int getSize() {
-    return usedSlots.cardinality() - expiringSlots.cardinality();
+  /** Never waits. During a {@link #load} it counts the entries so far. */
+  public int getSize() {
+    return Math.max(0, usedCount.get() - expiringCount.get());
   }
 
   public synchronized @Nullable Baseline find(Id id) {
@@ -208,6 +218,7 @@ public final class BaselineTable {
       deletedSlots.andNot(expiringSlots);
     }
     expiringSlots = deletedSlots;
+    expiringCount.set(deletedSlots.cardinality());
   }
 
   synchronized BitSet copyUsedSlots() {
@@ -237,12 +248,13 @@ public final class BaselineTable {
     dirtyPages.clear();
   }
 
-  public synchronized int countQueuedCaptureDates() {
-    return captureDateQueue.cardinality();
+  /** Never waits. */
+  public int countQueuedCaptureDates() {
+    return queuedCount.get();
   }
 
-  public synchronized boolean hasQueuedCaptureDates() {
-    return !captureDateQueue.isEmpty();
+  public boolean hasQueuedCaptureDates() {
+    return queuedCount.get() > 0;
   }
 
   /** Removes up to {@code limit} files from the queue. They keep their flag. */
@@ -251,7 +263,7 @@ public final class BaselineTable {
     for (int slot = captureDateQueue.nextSetBit(0);
         slot >= 0 && ids.size() < limit;
         slot = captureDateQueue.nextSetBit(slot + 1)) {
-      captureDateQueue.clear(slot);
+      setQueued(slot, false);
       ids.add(getId(slot));
     }
     return ids;
@@ -284,6 +296,7 @@ public final class BaselineTable {
 
   private void assignSlot(int slot, Id id) {
     usedSlots.set(slot);
+    usedCount.incrementAndGet();
     streams.set(slot, id.stream());
     sequences.set(slot, (int) id.sequence());
     slotsById.add(hashId(id), slot, Integer.MAX_VALUE);
@@ -303,12 +316,22 @@ public final class BaselineTable {
   }
 
   private void updateCaptureDateQueue(int slot) {
-    captureDateQueue.set(slot, (flags.get(slot) & Baseline.NEEDS_CAPTURE_DATE) != 0);
+    setQueued(slot, (flags.get(slot) & Baseline.NEEDS_CAPTURE_DATE) != 0);
+  }
+
+  private void setQueued(int slot, boolean isQueued) {
+    if (captureDateQueue.get(slot) != isQueued) {
+      captureDateQueue.flip(slot);
+      queuedCount.addAndGet(isQueued ? 1 : -1);
+    }
   }
 
   private void markChanged(int slot) {
     updateCaptureDateQueue(slot);
-    expiringSlots.clear(slot);
+    if (expiringSlots.get(slot)) {
+      expiringSlots.clear(slot);
+      expiringCount.decrementAndGet();
+    }
     changedSlots.set(slot);
     dirtyPages.set(slot / PAGE_SLOTS);
   }
@@ -316,7 +339,8 @@ public final class BaselineTable {
   private void freeSlot(int slot) {
     slotsById.remove(hashId(getId(slot)), slot);
     usedSlots.clear(slot);
-    captureDateQueue.clear(slot);
+    usedCount.decrementAndGet();
+    setQueued(slot, false);
     dirtyPages.set(slot / PAGE_SLOTS);
     releaseSlot(slot);
   }
