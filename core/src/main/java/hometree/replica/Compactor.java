@@ -147,10 +147,13 @@ public final class Compactor {
     // A state transfer leaves the replica's records spread over several checkpoints.
     boolean isFragmented =
         replica.storage.checkpoints.getCommitted().size() > (checkpoint == null ? 0 : 1);
+    // A checkpoint of a crawl's new records would be as large as the log that it replaces.
+    long nextCheckpointBytes =
+        Math.max(checkpointBytes, BYTES_PER_CHANGE * (long) replica.getCompactedRowCount());
     boolean isUrgent =
         isCheckpointRequested
             || replica.storage.hasRedundantDamage()
-            || logBytes > 2 * Math.max(limits.maxLogBytes(), checkpointBytes);
+            || logBytes > 2 * Math.max(limits.maxLogBytes(), nextCheckpointBytes);
     boolean isLogLong =
         logBytes
                 > Math.max(

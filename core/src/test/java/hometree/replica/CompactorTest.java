@@ -90,6 +90,30 @@ class CompactorTest {
   }
 
   @Test
+  void onlyReplacedRecordsMakeACheckpointUrgent() {
+    TestNetwork shortLogNetwork =
+        new TestNetwork(
+            new Limits(4096, 4096, 1024, 256, 1 << 10, 1 << 12, 1024, 100_000, 4, 2000));
+    Device device = shortLogNetwork.start(0);
+    for (int second = 0; second < 4; second++) {
+      shortLogNetwork.createFiles(device, 2000);
+      shortLogNetwork.runFor(1000);
+    }
+    assertThat(device.replica.storage.checkpoints.getCommitted()).isEmpty();
+
+    for (int second = 0; second < 6; second++) {
+      shortLogNetwork.write(
+          device,
+          transaction ->
+              IntStream.range(0, 2000)
+                  .mapToObj(i -> transaction.put(RecordKey.ofHousehold("n"), Body.ofText("" + i)))
+                  .toList());
+      shortLogNetwork.runFor(1000);
+    }
+    assertThat(device.replica.storage.checkpoints.getCommitted()).hasSize(1);
+  }
+
+  @Test
   void indexIsCompactedDuringEndlessBulkTraffic() {
     Device device = network.start(0);
     RecordTable initialTable = device.replica.getSnapshot().getTable();
