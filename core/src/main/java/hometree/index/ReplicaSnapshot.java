@@ -92,6 +92,11 @@ public final class ReplicaSnapshot {
     return totals.leafHashSum();
   }
 
+  /** Returns the term of {@link #getDigest} that adds up over disjoint sets of subjects. */
+  public long getRecordHashSum() {
+    return totals.leafHashSum() + totals.fingerprintCorrection();
+  }
+
   /**
    * Throws {@link DamagedIndexException} unless {@code sum}, computed from every record as read, is
    * {@link #getLeafHashSum}.

@@ -50,14 +50,33 @@ public final class IndexLoader {
   private final CheckpointStore checkpoints;
   private final Executor executor;
   private final Runnable onRedundantDamage;
+  private final SubjectRange subjects;
 
   /** {@code onRedundantDamage} runs for each damaged log entry whose changes an index has. */
   IndexLoader(
       ChangeLog log, CheckpointStore checkpoints, Executor executor, Runnable onRedundantDamage) {
+    this(log, checkpoints, executor, onRedundantDamage, SubjectRange.ALL);
+  }
+
+  private IndexLoader(
+      ChangeLog log,
+      CheckpointStore checkpoints,
+      Executor executor,
+      Runnable onRedundantDamage,
+      SubjectRange subjects) {
+    this.subjects = subjects;
     this.log = log;
     this.checkpoints = checkpoints;
     this.executor = executor;
     this.onRedundantDamage = onRedundantDamage;
+  }
+
+  /**
+   * Returns a loader that advances an index as this one does, with only the records of {@code
+   * range}.
+   */
+  IndexLoader restrictSubjects(SubjectRange range) {
+    return new IndexLoader(log, checkpoints, executor, onRedundantDamage, range);
   }
 
   /**
@@ -162,13 +181,21 @@ public final class IndexLoader {
     declareStreams(index, batches);
     Prefetcher.forEachDecoded(
         batches,
-        batch -> {
-          ChangeRows rows = index.createChangeRows(batch.getChangeCount());
-          batch.forEachChange(rows::addChange);
-          return rows;
-        },
+        batch -> decodeBatch(index, batch),
         (batch, rows) -> applyBatch(index, batch, rows),
         executor);
+  }
+
+  private ChangeRows decodeBatch(IndexWriter index, Batch batch) {
+    if (!subjects.equals(SubjectRange.ALL)) {
+      return index.prepareChanges(
+          batch.decodeChanges().stream()
+              .filter(change -> subjects.contains(change.revision().key().subject()))
+              .toList());
+    }
+    ChangeRows rows = index.createChangeRows(batch.getChangeCount());
+    batch.forEachChange(rows::addChange);
+    return rows;
   }
 
   static void declareStreams(IndexWriter index, List<Batch> batches) {
@@ -200,6 +227,7 @@ public final class IndexLoader {
         stage.manifest().streams().forEach(index::addStream);
         List<Integer> chunks =
             stage.storedChunks().stream()
+                .filter(chunk -> subjects.overlapsChunk(stage.manifest(), chunk))
                 .filter(chunk -> !index.covers(stage.manifest().chunks().get(chunk).mentioned()))
                 .boxed()
                 .toList();
@@ -276,7 +304,12 @@ public final class IndexLoader {
   }
 
   private List<RecordState> readChunk(Manifest manifest, int index) {
-    return ChunkCodec.decode(
-        manifest, index, checkpoints.readStoredChunk(manifest.checkpointId(), index));
+    List<RecordState> states =
+        ChunkCodec.decode(
+            manifest, index, checkpoints.readStoredChunk(manifest.checkpointId(), index));
+    if (!subjects.equals(SubjectRange.ALL)) {
+      states.removeIf(state -> !subjects.contains(state.key().subject()));
+    }
+    return states;
   }
 }

@@ -29,5 +29,8 @@ public final class MemoryLimits {
   /** The table with which the writer of a checkpoint, which is a job, finds repeated hashes. */
   static final long MAX_HASH_TABLE_BYTES = ResourceBudget.PROCESS.getShareBytes(HeapShare.JOBS) / 2;
 
+  /** The records that a verification loads at once. They take about 2% of the heap. */
+  static final long MAX_COMPARED_RECORDS = ResourceBudget.PROCESS.getHeapBytes() / 64;
+
   private MemoryLimits() {}
 }

@@ -308,13 +308,13 @@ public final class Replica {
   }
 
   /**
-   * Rebuilds a second index from the store, on the calling thread, and compares it with the live
-   * one record by record. A damaged index is then rebuilt in the background.
+   * Loads the store's records, on the calling thread, and compares each with the live index. A
+   * damaged index is then rebuilt in the background.
    *
    * @return one line for each problem; empty if the store and the index agree
    */
   public List<String> verify() {
-    return storage.verify(this::getSnapshot);
+    return storage.verify(this::getSnapshot, MemoryLimits.MAX_COMPARED_RECORDS);
   }
 
   /** Stores the index for the next start, if that saves time, and stops storing it. */

@@ -2,12 +2,10 @@ package hometree.replica;
 
 import hometree.codec.MalformedDataException;
 import hometree.index.IndexWriter;
-import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.model.RecordState;
 import hometree.model.VersionVector;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
@@ -163,8 +161,12 @@ public final class ReplicaStorage {
    * @throws HometreeException if the store is damaged
    */
   synchronized void catchUp(IndexWriter index, ReplicaSnapshot snapshot) {
+    catchUp(index, snapshot, loader);
+  }
+
+  private static void catchUp(IndexWriter index, ReplicaSnapshot snapshot, IndexLoader source) {
     try {
-      loader.load(
+      source.load(
           index,
           snapshot::covers,
           (last, cause) -> LOG.warn("log entry {}: {}", last, cause.getMessage()));
@@ -261,14 +263,15 @@ public final class ReplicaStorage {
     return byteCounts[0];
   }
 
-  synchronized List<String> verify(Supplier<ReplicaSnapshot> snapshots) {
+  /** {@code maxRecordCount} is that of {@link StoreComparison#requireEqualRecords}. */
+  synchronized List<String> verify(Supplier<ReplicaSnapshot> snapshots, long maxRecordCount) {
     ReplicaSnapshot live = snapshots.get();
     List<String> problems = new ArrayList<>();
     try {
       store.verifyChecksums();
       log.forEachEntry((last, bytes) -> verifyLogEntry(last, bytes, problems));
       live.getTable().verifyPages(() -> {});
-      compareIndexes(live, loadUpTo(live).createSnapshot());
+      StoreComparison.requireEqualRecords(live, maxRecordCount, range -> loadRange(live, range));
     } catch (HometreeException e) {
       problems.add(e.getMessage());
     }
@@ -278,18 +281,10 @@ public final class ReplicaStorage {
     return problems;
   }
 
-  private static void compareIndexes(ReplicaSnapshot live, ReplicaSnapshot stored) {
-    RecordTable table = live.getTable();
-    stored.forEachRowInSubjectOrder(row -> {
-      RecordState state = stored.getTable().readState(row);
-      if (!state.equals(live.findState(state.key()))) {
-        throw table.reportDamage("it differs from the store on " + state.key());
-      }
-    });
-    if (!live.getDigest().equals(stored.getDigest())) {
-      throw table.reportDamage(
-          "its digest is %s and the store's is %s".formatted(live.getDigest(), stored.getDigest()));
-    }
+  private ReplicaSnapshot loadRange(ReplicaSnapshot snapshot, SubjectRange range) {
+    IndexWriter index = new IndexWriter(environment.pageAllocator());
+    catchUp(index, snapshot, loader.restrictSubjects(range));
+    return index.createSnapshot();
   }
 
   private static void verifyLogEntry(Id last, byte[] bytes, List<String> problems) {

@@ -94,7 +94,7 @@ public final class StatusEndpoints implements Endpoints {
     });
   }
 
-  /** One check at a time, because each builds a second index. */
+  /** One check at a time, because each loads millions of records. */
   private synchronized List<String> findProblems() {
     return node.getReplica().verify();
   }
