@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -25,6 +26,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -55,11 +57,21 @@ public final class RocksKeyValueStore implements KeyValueStore {
   private static final long MEMTABLE_BYTES = 4 * MIB;
   private static final long MAX_PAGE_BYTES = MIB;
 
+  /** Tables of this size are rewritten often enough to move large values to blob files. */
+  private static final long MAX_INLINE_BYTES = 32 * MIB;
+
   /** Free space that reopening needs besides a copy of the write-ahead log. */
   private static final long REOPEN_RESERVE_BYTES = MIB;
 
+  private static final Pattern MISSING_FILE =
+      Pattern.compile("\\.(sst|blob): No such file or directory");
+
   private interface Operation<T> {
     @Nullable T run(RocksDB database) throws RocksDBException;
+  }
+
+  private interface FileCheck {
+    void run() throws IOException, RocksDBException;
   }
 
   private final Path directory;
@@ -80,6 +92,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
   private volatile @Nullable RocksDB database;
   private volatile boolean writable;
   private volatile boolean hasUnverifiedFiles;
+  private volatile boolean writesBlobs;
   private boolean closed;
 
   private RocksKeyValueStore(Path directory) {
@@ -131,6 +144,11 @@ public final class RocksKeyValueStore implements KeyValueStore {
         .setTargetFileSizeBase(4 * MIB)
         .setMaxBytesForLevelBase(8 * MIB)
         .setSstPartitionerFactory(partitioner)
+        .setMinBlobSize(RocksBlobFiles.MIN_BLOB_BYTES)
+        .setBlobFileSize(4 * MIB)
+        // Most blob files become garbage as a whole. This empties the others, once they are among
+        // the oldest quarter.
+        .setEnableBlobGarbageCollection(true)
         .setCompactionReadaheadSize(256 * KIB)
         .setMaxFileOpeningThreads(1)
         .setAllowFAllocate(false)
@@ -237,6 +255,12 @@ public final class RocksKeyValueStore implements KeyValueStore {
   private void writeBatch(RocksDB rocks, WriteBatch batch, boolean sync) throws RocksDBException {
     writeLock.lock();
     try {
+      if (!writesBlobs
+          && batch.getDataSize() >= RocksBlobFiles.MIN_BLOB_BYTES
+          && getStoredBytes(rocks) > MAX_INLINE_BYTES) {
+        rocks.setOptions(MutableColumnFamilyOptions.builder().setEnableBlobFiles(true).build());
+        writesBlobs = true;
+      }
       rocks.write(sync ? syncedWrite : unsyncedWrite, batch);
       if (sync) {
         syncedSequence.writeSequence(rocks.getLatestSequenceNumber());
@@ -250,15 +274,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
   public void verifyChecksums() {
     run(rocks -> {
       if (writable) {
-        // A flush or compaction must not delete the files while they are read.
-        rocks.disableFileDeletions();
-        try {
-          readIntactPrefix();
-        } catch (IOException e) {
-          throw translateFailure(e);
-        } finally {
-          rocks.enableFileDeletions();
-        }
+        retainFiles(rocks, this::readIntactPrefix);
       }
       return true;
     });
@@ -274,8 +290,48 @@ public final class RocksKeyValueStore implements KeyValueStore {
   private void verifyTables() {
     run(rocks -> {
       rocks.verifyChecksum();
+      if (rocks.getLongProperty("rocksdb.num-blob-files") > 0) {
+        retainFiles(rocks, this::verifyBlobs);
+      }
       return true;
     });
+  }
+
+  /** {@code verifyChecksum} reads no blob file, and an open database no header or footer again. */
+  private void verifyBlobs() throws IOException, RocksDBException {
+    try (Options tableOptions = new Options(options);
+        RocksDB tables = openTables(tableOptions, directory);
+        ReadOptions readOptions = new ReadOptions().setFillCache(false);
+        RocksIterator iterator = tables.newIterator(readOptions)) {
+      // Each step reads the entry's blob, and compares its checksum.
+      iterator.seekToFirst();
+      while (iterator.isValid()) {
+        iterator.next();
+      }
+      iterator.status();
+    }
+  }
+
+  /** Keeps flushes and compactions from deleting files while {@code check} reads them. */
+  private void retainFiles(RocksDB rocks, FileCheck check) throws RocksDBException {
+    boolean deletesFiles = writable;
+    if (deletesFiles) {
+      rocks.disableFileDeletions();
+    }
+    try {
+      check.run();
+    } catch (IOException e) {
+      throw translateFailure(e);
+    } finally {
+      if (deletesFiles) {
+        rocks.enableFileDeletions();
+      }
+    }
+  }
+
+  private static long getStoredBytes(RocksDB rocks) throws RocksDBException {
+    return rocks.getLongProperty("rocksdb.live-sst-files-size")
+        + rocks.getLongProperty("rocksdb.live-blob-file-size");
   }
 
   @Override
@@ -395,7 +451,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
         throw translateFailure(readFailure);
       }
     }
-    Long tableBytes = run(rocks -> rocks.getLongProperty("rocksdb.live-sst-files-size"));
+    Long tableBytes = run(RocksKeyValueStore::getStoredBytes);
     hasUnverifiedFiles = tableBytes != null && tableBytes > maxVerifiedBytes;
     if (!hasUnverifiedFiles) {
       verifyTables();
@@ -469,6 +525,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     RocksDB rocks = database;
     database = null;
     writable = false;
+    writesBlobs = false;
     if (rocks != null) {
       rocks.close();
     }
@@ -495,15 +552,15 @@ public final class RocksKeyValueStore implements KeyValueStore {
       // Opening reports a missing CURRENT file as an invalid argument.
       case Corruption, InvalidArgument -> createDamage(String.valueOf(e.getMessage()), e);
       default ->
-          ReadErrors.indicatesDamage(e) || isTableMissing(e)
+          ReadErrors.indicatesDamage(e) || isFileMissing(e)
               ? createDamage(String.valueOf(e.getMessage()), e)
               : createStorageFailure(e);
     };
   }
 
-  /** An open database reports a missing table file as an I/O error, like a full disk. */
-  private static boolean isTableMissing(RocksDBException e) {
-    return String.valueOf(e.getMessage()).contains(".sst: No such file or directory");
+  /** An open database reports a missing table or blob file as an I/O error, like a full disk. */
+  private static boolean isFileMissing(RocksDBException e) {
+    return MISSING_FILE.matcher(String.valueOf(e.getMessage())).find();
   }
 
   private HometreeException createDamage(String detail, @Nullable Exception cause) {

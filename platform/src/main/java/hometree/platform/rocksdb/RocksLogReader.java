@@ -58,7 +58,7 @@ final class RocksLogReader {
     for (Path file : listLogs(directory)) {
       ByteBuffer log;
       try {
-        log = readLog(file);
+        log = readFile(file);
       } catch (FileNotFoundException e) {
         if (!Files.notExists(file)) {
           throw e;
@@ -105,11 +105,11 @@ final class RocksLogReader {
     if (Files.notExists(current)) {
       return "CURRENT is missing";
     }
-    String name = ISO_8859_1.decode(readLog(current)).toString().strip();
+    String name = ISO_8859_1.decode(readFile(current)).toString().strip();
     if (!name.matches("MANIFEST-\\d+") || Files.notExists(directory.resolve(name))) {
       return "the manifest that CURRENT names is missing";
     }
-    ByteBuffer manifest = readLog(directory.resolve(name));
+    ByteBuffer manifest = readFile(directory.resolve(name));
     int offset = skipValidRecords(manifest);
     boolean hasUnknownType =
         offset + TYPE_OFFSET < manifest.limit()
@@ -131,7 +131,7 @@ final class RocksLogReader {
       Path directory, Consumer<byte[]> intactAction, Consumer<byte[]> damagedAction)
       throws IOException {
     for (Path file : listLogs(directory)) {
-      ByteBuffer log = readLog(file);
+      ByteBuffer log = readFile(file);
       ByteWriter write = null;
       int writeStart = 0;
       int intactEnd = 0;
@@ -183,7 +183,7 @@ final class RocksLogReader {
   }
 
   /** An unreadable sector reads as zeros, which are no valid record. */
-  private static ByteBuffer readLog(Path file) throws IOException {
+  static ByteBuffer readFile(Path file) throws IOException {
     try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
       byte[] bytes = new byte[Math.toIntExact(input.length())];
       for (int offset = 0; offset < bytes.length; offset += SECTOR_BYTES) {
@@ -221,11 +221,16 @@ final class RocksLogReader {
     if (isTruncated(log, offset) || !isDataType(log.get(offset + TYPE_OFFSET))) {
       return false;
     }
-    CRC32C checksum = new CRC32C();
     int start = offset + TYPE_OFFSET;
-    checksum.update(log.slice(start, getRecordEnd(log, offset) - start));
-    return Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_MASK_DELTA
+    return computeChecksum(log.slice(start, getRecordEnd(log, offset) - start))
         == log.getInt(offset);
+  }
+
+  /** Returns the masked CRC-32C that RocksDB stores. */
+  static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_MASK_DELTA;
   }
 
   /** A whole write or its first, middle or last fragment; our options produce no other type. */

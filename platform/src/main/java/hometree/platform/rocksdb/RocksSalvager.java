@@ -1,5 +1,7 @@
 package hometree.platform.rocksdb;
 
+import static java.util.Objects.requireNonNull;
+
 import hometree.codec.ByteReader;
 import hometree.codec.MalformedDataException;
 import hometree.model.ErrorCode;
@@ -45,17 +47,27 @@ public final class RocksSalvager {
     try (Options options = new Options();
         ReadOptions verified = new ReadOptions()) {
       try (RocksDB database = RocksKeyValueStore.openTables(options, directory)) {
-        copyEntries(
+        forEachEntry(
             () -> database.newIterator(verified),
             entry -> new Mutation(entry.key(), entry.value()),
-            target);
+            entry -> target.write(List.of(entry), false));
       } catch (RocksDBException e) {
         LOG.warn("cannot open {}; reading its files one by one: {}", directory, e.getMessage());
-        forEachTable(table ->
-            copyEntries(
-                () -> table.newIterator(verified),
-                entry -> new Mutation(entry.key(), entry.value()),
-                target));
+        forEachFile(
+            table ->
+                forEachEntry(
+                    () -> table.newIterator(verified),
+                    entry -> new Mutation(entry.key(), entry.value()),
+                    entry -> {
+                      if (!RocksBlobFiles.isReference(requireNonNull(entry.value()))) {
+                        target.write(List.of(entry), false);
+                      }
+                    }),
+            (key, value, isIntact) -> {
+              if (isIntact) {
+                target.write(List.of(new Mutation(key, value)), false);
+              }
+            });
       }
       // RocksDB drops the rest of a 32 KiB block after an invalid record.
       RocksLogReader.forEachWrite(directory, target::replayWrite, _ -> {});
@@ -65,21 +77,30 @@ public final class RocksSalvager {
   }
 
   /**
-   * Visits the values under {@code prefix} in each table file and each damaged log record, ignoring
-   * the files' checksums. They may be damaged, overwritten or deleted, so this suits immutable
-   * values with their own checksums.
+   * Visits the values under {@code prefix} in each table file, blob file and damaged log record,
+   * ignoring the files' checksums. They may be damaged, overwritten or deleted, so this suits
+   * immutable values with their own checksums.
    */
   public void forEachUnverifiedValue(byte[] prefix, Consumer<byte[]> action) {
     try (ReadOptions unverified = new ReadOptions().setVerifyChecksums(false)) {
-      forEachTable(table -> {
-        try (SstFileReaderIterator iterator = table.newIterator(unverified)) {
-          for (iterator.seek(prefix);
-              iterator.isValid() && KeyValueStore.hasPrefix(iterator.key(), prefix);
-              iterator.next()) {
-            action.accept(iterator.value());
-          }
-        }
-      });
+      forEachFile(
+          table -> {
+            try (SstFileReaderIterator iterator = table.newIterator(unverified)) {
+              for (iterator.seek(prefix);
+                  iterator.isValid() && KeyValueStore.hasPrefix(iterator.key(), prefix);
+                  iterator.next()) {
+                byte[] value = iterator.value();
+                if (!RocksBlobFiles.isReference(value)) {
+                  action.accept(value);
+                }
+              }
+            }
+          },
+          (key, value, _) -> {
+            if (KeyValueStore.hasPrefix(key, prefix)) {
+              action.accept(value);
+            }
+          });
       RocksLogReader.forEachWrite(
           directory, _ -> {}, bytes -> forEachPutValue(bytes, prefix, action));
     } catch (IOException e) {
@@ -87,16 +108,21 @@ public final class RocksSalvager {
     }
   }
 
-  /** Visits the table files that can be opened, in the order of their creation. */
-  private void forEachTable(Consumer<SstFileReader> action) throws IOException {
+  /** Visits the table and blob files that can be opened, in the order of their creation. */
+  private void forEachFile(Consumer<SstFileReader> tableAction, RocksBlobFiles.Visitor blobVisitor)
+      throws IOException {
     try (Stream<Path> files = Files.list(directory);
         Options options = new Options()) {
-      for (Path table : files.filter(file -> file.toString().endsWith(".sst")).sorted().toList()) {
-        try (SstFileReader reader = new SstFileReader(options)) {
-          reader.open(RocksPaths.formatPath(table));
-          action.accept(reader);
-        } catch (RocksDBException e) {
-          LOG.warn("cannot read {}: {}", table, e.getMessage());
+      for (Path file : files.sorted().toList()) {
+        if (file.toString().endsWith(".blob")) {
+          RocksBlobFiles.forEachRecord(file, blobVisitor);
+        } else if (file.toString().endsWith(".sst")) {
+          try (SstFileReader reader = new SstFileReader(options)) {
+            reader.open(RocksPaths.formatPath(file));
+            tableAction.accept(reader);
+          } catch (RocksDBException e) {
+            LOG.warn("cannot read {}: {}", file, e.getMessage());
+          }
         }
       }
     }
@@ -118,15 +144,15 @@ public final class RocksSalvager {
     }
   }
 
-  private static <T extends AbstractRocksIterator<?>> void copyEntries(
-      Supplier<T> iterators, Function<T, Mutation> readEntry, KeyValueStore target) {
+  private static <T extends AbstractRocksIterator<?>> void forEachEntry(
+      Supplier<T> iterators, Function<T, Mutation> readEntry, Consumer<Mutation> action) {
     for (byte[] startKey = {0}; startKey != null; ) {
       try (T iterator = iterators.get()) {
         byte[] lastKey = startKey;
         for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
           Mutation entry = readEntry.apply(iterator);
           lastKey = entry.key();
-          target.write(List.of(entry), false);
+          action.accept(entry);
         }
         // Each failure increments the key's last byte, and drops that byte when it overflows, so
         // the steps grow and pass any damaged block in a bounded number of seeks.
