@@ -83,6 +83,9 @@ public final class BenchDeviceCommand implements Callable<Integer> {
     ReconnectionRound rounds = new ReconnectionRound(options, truth, coordinator, device);
     Concurrency.sleepUntil(coordinator.toLocalTime(options.startSeconds * 1000));
     for (int round = 1; round <= options.outages.size(); round++) {
+      if (round <= options.coldRoundCount) {
+        device.restartProcess(round);
+      }
       result
           .withArrayProperty("rounds")
           .add(reportProgress(plan, "round " + round, rounds.runRound(round)));

@@ -52,6 +52,9 @@ final class DeviceOptions {
   @Option(names = "--outage-seconds", description = "The least duration of an outage.")
   int outageSeconds = 600;
 
+  @Option(names = "--cold-rounds", description = "Restart all devices before this many rounds.")
+  int coldRoundCount = 1;
+
   @Option(names = "--period", description = "Return only at multiples of this many seconds.")
   int periodSeconds = 1;
 
@@ -70,6 +73,10 @@ final class DeviceOptions {
   @Option(names = "--new-phones", description = "Finally, time a new device on each phone's link.")
   boolean addNewPhones;
 
+  int getPeerPort() {
+    return port + 1;
+  }
+
   void validateRanges(CommandSpec command) {
     Options.requireDeviceCount(command, deviceCount);
     Options.requireRange(command, "--index", index, 0, deviceCount - 1);
@@ -77,6 +84,7 @@ final class DeviceOptions {
     Options.requireRange(command, "--files", fileCount, 1_000, MAX_FILE_COUNT);
     Options.requireRange(command, "--changes", changeCount, 100, MAX_FILE_COUNT);
     Options.requireRange(command, "--outage-seconds", outageSeconds, 3, MAX_SECONDS);
+    Options.requireRange(command, "--cold-rounds", coldRoundCount, 0, outages.size());
     Options.requireRange(command, "--period", periodSeconds, 1, MAX_SECONDS);
     Options.requireRange(command, "--phase", phaseSeconds, 0, periodSeconds - 1);
   }

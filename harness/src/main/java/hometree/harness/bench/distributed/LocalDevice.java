@@ -38,7 +38,7 @@ final class LocalDevice {
     this.options = options;
     this.coordinator = coordinator;
     this.plan = plan;
-    this.process = createProcess(plan.name(), options.port + 1);
+    this.process = createProcess(plan.name(), options.getPeerPort());
     if (options.usesDiscovery) {
       process.enableDiscovery();
     }
@@ -46,6 +46,14 @@ final class LocalDevice {
 
   DeviceProcess getProcess() {
     return process;
+  }
+
+  private boolean hasTwoCores() {
+    return List.of(DeviceClass.PHONE, DeviceClass.NAS).contains(plan.deviceClass());
+  }
+
+  int countCores() {
+    return hasTwoCores() ? DeviceLimits.PHONE_CORE_COUNT : ProcessUsage.listAllowedCpus().size();
   }
 
   private DeviceProcess createProcess(String name, int peerPort) {
@@ -59,8 +67,7 @@ final class LocalDevice {
         ProcessUsage.listAllowedCpus().reversed().stream()
             .limit(DeviceLimits.PHONE_CORE_COUNT)
             .toList();
-    boolean hasTwoCores = List.of(DeviceClass.PHONE, DeviceClass.NAS).contains(plan.deviceClass());
-    List<String> prefix = hasTwoCores ? DeviceLimits.createAffinityPrefix(cpus) : List.of();
+    List<String> prefix = hasTwoCores() ? DeviceLimits.createAffinityPrefix(cpus) : List.of();
     DeviceSpec spec =
         new DeviceSpec(name, javaOptions, prefix, "127.0.0.1", options.address, true, List.of());
     return new DeviceProcess(spec, options.directory.resolve(name), peerPort);
@@ -97,7 +104,7 @@ final class LocalDevice {
         .setLargeFilesCompared(false);
   }
 
-  /** Replicates all volumes, and restarts the device so that its first round is cold. */
+  /** Scans this device's volume, and waits until all volumes are replicated. */
   ObjectNode loadFiles(GroundTruth truth) {
     SyntheticVolume volume = openVolume(truth);
     waitUntilConverged();
@@ -110,14 +117,21 @@ final class LocalDevice {
         () -> client.getStatus().fileCount() == options.fileCount);
     waitUntilConverged();
     ObjectNode figures = Json.createObject().put("seconds", stopwatch.getSeconds());
-    figures.put("bytes_received", client.getStatus().sumBytesReceived());
-    process.restart();
+    return figures.put("bytes_received", client.getStatus().sumBytesReceived());
+  }
+
+  /** Restarts the device, together with all other drivers, so that its next round is cold. */
+  void restartProcess(int round) {
+    waitUntilConverged();
+    process.stop();
+    coordinator.gatherValues("stopped-" + round, true);
+    process.start();
+    ApiClient client = process.getTimingClient();
     Concurrency.waitUntil(
         plan.name() + " to connect to all peers",
         BenchHousehold.TIMEOUT,
         () -> client.getStatus().countConnectedPeers() == options.deviceCount - 1);
     process.waitUntilReady();
-    return figures;
   }
 
   /** Waits, together with all other drivers, until no device scans and all have one digest. */

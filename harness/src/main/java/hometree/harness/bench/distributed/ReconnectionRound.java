@@ -3,6 +3,7 @@ package hometree.harness.bench.distributed;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Concurrency;
+import hometree.harness.Json;
 import hometree.harness.bench.household.BenchHousehold;
 import hometree.harness.bench.load.BacklogEdits;
 import hometree.harness.bench.load.BacklogTarget;
@@ -98,6 +99,8 @@ final class ReconnectionRound {
       Concurrency.sleepUntil(start.minus(MARKER_LEAD_TIME));
     }
     DeviceStatus initialStatus = client.getStatus();
+    ActivitySampler sampler =
+        new ActivitySampler(process.getProcessId(), device.countCores(), options, start);
     if (isFrozen) {
       process.freeze();
     }
@@ -135,6 +138,7 @@ final class ReconnectionRound {
         figures.put("fault_seconds", getSecondsSince(start)).put("fault", injectFault(round));
       }
       timelines = coordinator.gatherValues("listed-" + round, figures);
+      figures.setAll(sampler.stopAndSummarize(figures.path("seconds").asDouble()));
     }
     if (!isVictim) {
       figures.put("bytes_sent", client.getStatus().sumBytesSent() - initialStatus.sumBytesSent());
@@ -148,7 +152,9 @@ final class ReconnectionRound {
     }
     applyRemainingEdits();
     figures.set("listing", latencies.summarizeLatencies().get(plan.deviceClass().getLabel()));
+    figures.set("listing_ms", Json.toTree(latencies.listMillis()));
     return figures
+        .put("is_cold", round <= options.coldRoundCount)
         .put("outage", outage.toString())
         .put("outage_seconds", outageSeconds)
         .put("return_epoch_millis", start.toEpochMilli())
@@ -222,7 +228,13 @@ final class ReconnectionRound {
         timeline,
         start,
         target.fileCount(),
-        status -> status.fileCount() == target.fileCount() && target.isListed(client, pendingIds));
+        status -> {
+          if (status.fileCount() != target.fileCount() || !target.showsMarkers(client, pendingIds)) {
+            return false;
+          }
+          timeline.markApplied(getSecondsSince(start));
+          return target.isListed(client, pendingIds);
+        });
     timeline.addSample(getSecondsSince(start), client.getStatus());
   }
 

@@ -49,6 +49,12 @@ final class RoundReport {
     if (!sleepers.isEmpty()) {
       figures.put("wake_seconds", collectValues(sleepers, "seconds").getMax());
     }
+    figures.put("is_cold", laptop.path("is_cold").asBoolean());
+    figures.setAll(
+        PhaseReport.summarizeTimelines(
+            selectLines(awake, "is_source", false).stream()
+                .filter(line -> !line.has("fault"))
+                .toList()));
     double backlogBytes =
         collectValues(
                 selectLines(lines, "is_source", false).stream()

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the phases of one device's download from samples of its status. */
 final class Timeline {
@@ -18,6 +19,7 @@ final class Timeline {
 
   private final DeviceStatus initialStatus;
   private final List<Sample> samples = new ArrayList<>();
+  private @Nullable Double appliedSeconds;
 
   Timeline(DeviceStatus initialStatus) {
     this.initialStatus = initialStatus;
@@ -25,6 +27,13 @@ final class Timeline {
 
   void addSample(double seconds, DeviceStatus status) {
     samples.add(new Sample(seconds, status));
+  }
+
+  /** Records that the device shows the backlog's last change. Only the first call counts. */
+  void markApplied(double seconds) {
+    if (appliedSeconds == null) {
+      appliedSeconds = seconds;
+    }
   }
 
   /** The last sample is the one after which the device listed everything. */
@@ -46,6 +55,9 @@ final class Timeline {
         figures,
         "last_byte_seconds",
         status -> status.sumBytesReceived() >= finalBytes - marginBytes);
+    if (appliedSeconds != null) {
+      figures.put("applied_seconds", appliedSeconds);
+    }
     figures.put("seconds", samples.getLast().seconds());
     figures.put("bytes_received", finalBytes - initialBytes);
     Map<String, Long> bytesBySource = new HashMap<>();

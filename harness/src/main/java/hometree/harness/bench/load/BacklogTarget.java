@@ -46,12 +46,17 @@ public record BacklogTarget(
 
   /** Polls once, and removes the files that show the marker from {@code pendingIds}. */
   public boolean isListed(ApiClient client, List<String> pendingIds) {
+    return showsMarkers(client, pendingIds)
+        && client.getStatus().fileCount() == fileCount
+        && listsNewestDirectory(client);
+  }
+
+  /** The first step of {@link #isListed}. */
+  public boolean showsMarkers(ApiClient client, List<String> pendingIds) {
     while (!pendingIds.isEmpty() && showsMarker(client, pendingIds.getFirst())) {
       pendingIds.removeFirst();
     }
-    return pendingIds.isEmpty()
-        && client.getStatus().fileCount() == fileCount
-        && listsNewestDirectory(client);
+    return pendingIds.isEmpty();
   }
 
   private boolean showsMarker(ApiClient client, String id) {

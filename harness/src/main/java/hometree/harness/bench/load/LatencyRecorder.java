@@ -3,9 +3,13 @@ package hometree.harness.bench.load;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.HarnessException;
 import hometree.harness.Json;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramIterationValue;
 import org.HdrHistogram.SynchronizedHistogram;
 
 /** Latency histograms by label. Thread-safe. */
@@ -27,6 +31,19 @@ public final class LatencyRecorder {
     if (!histograms.containsKey(label)) {
       throw new HarnessException("a round has no sample for " + label + "; raise --seconds");
     }
+  }
+
+  /** Returns every recorded latency in milliseconds, so that machines can pool theirs. */
+  public List<Double> listMillis() {
+    List<Double> latencies = new ArrayList<>();
+    for (Histogram histogram : histograms.values()) {
+      for (HistogramIterationValue bucket : histogram.recordedValues()) {
+        latencies.addAll(
+            Collections.nCopies(
+                (int) bucket.getCountAtValueIteratedTo(), bucket.getValueIteratedTo() / 1e3));
+      }
+    }
+    return latencies;
   }
 
   /** Returns the count, median, 99th percentile and maximum of each label. */
