@@ -2,3 +2,59 @@
 
 **The question for separate machines.** On one machine, 14 devices and their link emulators share the cores, so neither the time nor its shares say much about a household.
 With a machine for each device: how far is T1 from the limit of the links, in which phase is the rest lost, and which device is last?
+
+## Method
+
+[`bench-device`](../docs/benchmarks.md#the-home-network) on 14 virtual machines with 4 cores each: 3 million files, and a laptop that returns with 300,000 changes while the other 13 devices list and write.
+The NAS and the six small devices use 2 of their cores. The links are those of [the home network](../docs/benchmarks.md#the-home-network), under BBR, with packets of 1,500 bytes. They run through tunnels that use the machines' cores.
+The machines differ in speed by a third, and at times lose processor time to other guests. Every run was verified.
+
+Each driver polls its device's status every 10 ms for the phases, and reads every thread's state and `schedstat` and the interface's counters every 25 ms. An interval counts as *disk* if a thread is blocked on one; else as
+*computing* if the process used three quarters of its cores or its apply thread was runnable that long; else as *sending* if the interface moved 0.5 MB/s in either direction; else as waiting.
+
+**The limit** is the small devices' link. The backlog is 2.8 to 3.0 MB there, the others' edits included. With 5% of packet headers that takes 1.18 to 1.26 s at 20 Mbit/s. The first byte needs four round trips of the laptop (10 ms each)
+and one and a half of a small device (30 ms): **1.3 s in all**. A plain TCP copy of the same bytes, in the same round, takes 1.47 s on the median small device.
+
+## Before: `55c1859c`
+
+One household, with outages of 35 s in which the laptop's interface is down. The first round follows a restart of every device. Times are seconds from the first packet that can pass: half of the 13 receivers, 90% of them, and the last.
+
+| | Cold (round 1) | Warm (round 3) | Warm (round 5) |
+|---|---|---|---|
+| **Until the last device lists everything** | **5.61** | **3.85** | **2.96** |
+| Times the limit | 4.3 | 3.0 | 2.3 |
+| TCP: median small device, slowest | 1.47, 2.47 | 1.50, 1.56 | 1.47, 1.55 |
+| Link detected (a new TCP connection) | 0.19, 0.27, 0.28 | 0.15, 0.25, 0.25 | 0.15, 0.20, 0.23 |
+| Handshake with the laptop | 0.28, 0.42, 0.42 | 0.24, 0.37, 0.52 | 0.20, 0.40, 0.42 |
+| First byte, from any source | 0.39, 0.49, 0.49 | 0.27, 0.29, 0.38 | 0.24, 0.31, 0.40 |
+| Last byte | 2.41, 3.12, 5.27 | 1.36, 3.46, 3.85 | 1.34, 2.25, 2.33 |
+| Applied | 3.01, 4.24, 5.60 | 1.99, 3.72, 3.83 | 1.65, 2.92, 2.96 |
+| Listed | 3.02, 4.26, 5.61 | 2.00, 3.72, 3.85 | 1.66, 2.94, 2.96 |
+| Pages meanwhile: number; median; slowest 1%; slowest, ms | 1,501; 15; 244; 397 | 918; 14; 414; 689 | 820; 14; 359; 486 |
+| Up to the 90%, all receivers: computing | 52% | 47% | 50% |
+| Sending or receiving | 10% | 8% | 12% |
+| On disk | 3% | 4% | 3% |
+| Waiting for the first byte | 6% | 3% | 4% |
+| Waiting for a source | 5% | 2% | 2% |
+| Finished, waiting for the others | 25% | 37% | 30% |
+| The small devices alone: computing | 83% | 88% | 85% |
+| Why the last were last | A slower machine: it lost 1.2 s to other guests, and needed 10.2 CPU-seconds where its peers needed 7 | More work: an index compaction that had become urgent ran beside the backlog (1.5 and 0.8 CPU-seconds) | More work: maintenance (0.4 to 0.6 CPU-seconds); all six were within 0.45 s |
+
+The rounds that are not shown took 4.26 s (cold) and 3.10 s. A profiler ran on six devices in rounds 2 and 3. In a second household, two warm rounds took 3.73 and 2.65 s, and the cold one 10.28 s,
+because its NAS lost 16 CPU-seconds to other guests; its small devices took 3.3 to 4.4 s. Its other three rounds do not count: 25 s were too short for the laptop to make its backlog.
+
+**The machines are busy, so each must do less.** The last devices are always the small ones, whose two cores are saturated from the first byte on. Their mean CPU-seconds:
+
+| | Cold (round 1) | Warm (round 3) | Warm (round 5) |
+|---|---|---|---|
+| JIT compilers | 2.21 | 0.92 | 0.57 |
+| Requests, a third of them the benchmark's polls | 1.54 | 1.22 | 1.04 |
+| Preparing listings: clutter, name columns, copies | 0.90 | 0.82 | 0.85 |
+| Decoding and restoring stripped batches | 0.99 | 0.75 | 0.56 |
+| The apply thread | 0.77 | 0.61 | 0.65 |
+| Sockets, and reading files for comparison | 0.61 | 0.56 | 0.44 |
+| Maintenance | 0.40 | 0.67 | 0.42 |
+| Garbage collection | 0.09 | 0.39 | 0.32 |
+| All | 7.58 | 5.99 | 4.95 |
+
+Two cores offer 2.4 CPU-seconds while the link is busy. Next in line are the relays: a computer needs 1.5 s warm and 2.5 s cold, and serves only what it has applied.

@@ -229,7 +229,8 @@ final class ReconnectionRound {
         start,
         target.fileCount(),
         status -> {
-          if (status.fileCount() != target.fileCount() || !target.showsMarkers(client, pendingIds)) {
+          if (status.fileCount() != target.fileCount()
+              || !target.showsMarkers(client, pendingIds)) {
             return false;
           }
           timeline.markApplied(getSecondsSince(start));
