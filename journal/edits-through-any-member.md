@@ -45,10 +45,10 @@ a delayed link met a member that had the rename but not the link, because a rena
 - Order is kept by two more requirements: the receipts of the released edits, and the session after the last write that bypassed the outbox.
 - A member that is behind never refuses for good, and creates a folder only at a free path.
 - An edit whose entry or base exists only on the missing member waits. A member that is off and one that is lost give the same observations, and no revision can supersede one that its writer lacks.
-- Once every active member is connected and none has the session's changes, they exist nowhere. P3 and P4 cannot both hold then. The page chooses P4, and says so.
+- Once every active member is connected and none has the session's changes, they exist nowhere. P3 and P4 cannot both hold then. The page first chose P4 by itself, which weakened P3. It now keeps its tree until a person [chooses](phone-edits-after-restore.md#going-back).
 
 An independent check then lost edits that had bypassed the outbox because IndexedDB was full. They now overflow into `localStorage`, and an edit without a stored tree is queued too, with the device's description of its entry.
-That first confirmed such an edit offline too, and a kill lost it: Chromium writes `localStorage` about 5 s late. An edit that overflows is now confirmed only once a member has it.
+That first confirmed such an edit offline too, and a kill lost it: Chromium writes `localStorage` about 5 s late. An edit that overflows is now [confirmed only once two members have it](phone-edits-after-restore.md#full-storage).
 
 **What the simulator found.** Its workload had no removal from an album. Duplicates of a new album are different folders with one path, so a link could be removed from one and stay in the other.
 A link whose duplicate is superseded in another folder is now not listed, and a link edit is based on all earlier ones of its entry, because each may have gone to another duplicate.

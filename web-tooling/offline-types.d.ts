@@ -2,7 +2,7 @@
 
 /** The type of the values of each object store. */
 interface Stores {
-  state: string | number;
+  state: string | number | ArrayBuffer;
   /** See tree-store.js. */
   chunks: ArrayBuffer | string;
   outbox: Omit<QueuedEdit, "deliveryId"> & { deliveryId?: string };
@@ -36,6 +36,7 @@ interface QueuedEdit {
     folder_id?: string;
     seen_ancestor?: { id: string; path: string };
     base_revisions?: string[];
+    base_values?: BaseValue[];
     edited_at?: string;
     base_deliveries?: string[];
     folder_delivery?: string;
@@ -49,6 +50,14 @@ interface QueuedEdit {
   isReplicated?: boolean;
   /** Why the device refused it. */
   error?: string;
+}
+
+/** What a base revision held. A removal has no `value`. */
+interface BaseValue {
+  revision: string;
+  field: string;
+  millis: number;
+  value?: string;
 }
 
 /** One write of the outbox has only one of these members. */

@@ -9,6 +9,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -239,6 +240,17 @@ class Phone:
         self.stop_browser()
         self.start_browser()
         self.load_page(fragment)
+
+    def kill_browser(self) -> None:
+        send_signal([self.browser_process_id, *list_descendants(self.browser_process_id)], signal.SIGKILL)
+
+    def restart_with_quota(self, quota_bytes: int) -> None:
+        """A browser that has written recently does not check the quota again, so it needs a restart."""
+        self.stop_browser()
+        self.start_browser()
+        origin = self.page_url.partition("/b/")[0]
+        self.send_devtools_command("Storage.overrideQuotaForOrigin", origin=origin, quotaSize=quota_bytes)
+        self.load_page()
 
     def close(self):
         try:

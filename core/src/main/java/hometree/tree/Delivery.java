@@ -11,6 +11,8 @@ import hometree.model.Revision;
 import hometree.tree.identity.Component;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -39,8 +41,56 @@ public record Delivery(
   /** The canonical path, size and mtime of a disk entry in the client's copy of the tree. */
   public record SeenEntry(String path, long size, long modifiedMillis) {}
 
+  /**
+   * What the base {@code revision} held.
+   *
+   * @param value the text of an attribute, any text for a tag, and null for a removal
+   */
+  public record BaseValue(Id revision, String field, long timestamp, @Nullable String value) {
+    private boolean matches(Revision other) {
+      return other.timestamp() == timestamp
+          && !other.body().isMarker()
+          && other.body().deleted() == (value == null)
+          && (value == null
+              || field.startsWith(Fields.TAG_PREFIX)
+              || other.body().decodeText().equals(value));
+    }
+
+    private boolean precedesHistory(RecordState state) {
+      return state.history().size() >= RecordState.MAX_EDITED_HISTORY
+          && timestamp <= state.history().getLast().timestamp();
+    }
+  }
+
   /** One member has applied an edit with the changes from {@code first} to {@code last}. */
   public record Receipt(Id first, Id last) {}
+
+  /**
+   * Returns this edit with the bases that {@code values} stand for in {@code snapshot}. A revision
+   * that it does not retain is replaced by its duplicates: a phone sends its edit again after a
+   * restore. One that has left the history is removed, so {@link #canApplyTo} does not wait for it.
+   */
+  public Delivery resolveBases(ReplicaSnapshot snapshot, Collection<BaseValue> values) {
+    if (values.isEmpty()) {
+      return this;
+    }
+    Map<String, RecordState> annotations = Component.of(snapshot, subject).readAnnotations();
+    Set<Id> revisions = new HashSet<>(baseRevisions);
+    for (BaseValue value : values) {
+      RecordState state = annotations.get(value.field());
+      if (state == null
+          || state.streamRevisions().map(Revision::id).anyMatch(value.revision()::equals)) {
+        continue;
+      }
+      List<Id> duplicates =
+          state.streamRevisions().filter(value::matches).map(Revision::id).toList();
+      if (!duplicates.isEmpty() || value.precedesHistory(state)) {
+        revisions.remove(value.revision());
+        revisions.addAll(duplicates);
+      }
+    }
+    return new Delivery(id, subject, revisions, baseDeliveries, seenEntry, editMillis);
+  }
 
   /**
    * Returns an application of this edit in {@code snapshot}, or null. If its receipt has left the

@@ -1394,6 +1394,7 @@ paths:
                 edited_at: { type: string, format: date-time, description: "The client's clock at the edit. With it, an edit that is sent to several members counts once, and ranks among concurrent edits by this time" }
                 action: { enum: [annotate, link, unlink, create_folder] }
                 base_revisions: { type: array, items: { type: string }, description: "The values of `attribute_revisions` that the client had seen" }
+                base_values: { type: array, items: { type: object }, description: "The `revision`, `field`, `value` and the timestamp in `millis` of each base revision, from `history`. If the member lacks that revision, the edit replaces those with the same field, timestamp and value" }
                 base_deliveries: { type: array, items: { type: string }, description: "The `delivery_id`s of earlier edits of `id` whose values the client had shown. If absent, all earlier ones of its queue" }
                 seen_entry: { type: object, description: "`path`, `size` and `modified` from `/v1/stat`. With it, an edit of an entry that has gone follows the entry or is listed as missing. For a client that is limited to folders, it applies to the only file in them with that name, size and mtime" }
                 id: { type: string }
@@ -1407,6 +1408,7 @@ paths:
                 folder_revisions: { type: array, items: { type: string }, description: "The `attribute_revisions.location` of that folder and its ancestors. With it, a link also keeps a folder whose deletion the client had not seen and which is still shown for a subfolder" }
                 required_changes: { type: array, items: { type: string }, description: "The IDs and revisions that the edit refers to or must follow, except those that `base_deliveries` and `folder_delivery` wrote. With it and `edited_at`, a member that is behind the session applies the edit if it has these changes and those deliveries. Its only refusal is `replica_behind`" }
                 required_token: { type: string, description: A session token that such a member must also cover }
+                tree_token: { type: string, description: "The token of the client's stored tree, which counts as part of the session" }
       responses:
         "200": { description: "The edit is durable on this member, in the changes from `first_change` to `receipt`", content: { application/json: { schema: { type: object, properties: { duplicate: { type: boolean }, first_change: { type: string }, receipt: { type: string } } } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -1420,6 +1422,7 @@ paths:
               type: object
               properties:
                 receipts: { type: array, items: { type: string }, description: "The greatest `receipt` of each stream, which is the part before the hyphen" }
+                tree_token: { type: string, description: "As in `/v1/offline/edits`" }
       responses:
         "200":
           description: For each of those streams, the last change up to its receipt
@@ -1430,12 +1433,13 @@ paths:
                 properties:
                   held: { type: array, items: { type: string } }
                   replicated: { type: array, items: { type: string }, description: "Equal to `held` in a household of one device, and empty if this member is behind the session" }
+                  can_replicate: { type: boolean, description: "False if this member is behind the session, or none of the other members is connected" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/offline/session:
     get:
       summary: Whether the session has seen a change that no active member has any more. A member that is behind the session answers too
       responses:
-        "200": { description: "`lost` is true only while every active member is connected. The client can then drop its token", content: { application/json: { schema: { type: object, properties: { lost: { type: boolean } } } } } }
+        "200": { description: "`lost` is true only while every active member is connected. The client can then offer to drop its token", content: { application/json: { schema: { type: object, properties: { lost: { type: boolean } } } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/offline/http-cache:
     delete:

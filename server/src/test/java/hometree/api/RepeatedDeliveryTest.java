@@ -3,8 +3,11 @@ package hometree.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.RecordState;
+import java.time.Instant;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client repeats the deliveries whose outcomes it has not stored. */
 class RepeatedDeliveryTest extends PairedClientFixture {
@@ -63,6 +66,36 @@ class RepeatedDeliveryTest extends PairedClientFixture {
     sendDelivery(1, "'action':'create_folder','folder':'/Trip'").requireJson();
 
     owner.get("/v1/stat?path=/Trip").assertProblem(404, "not_found");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 0", "other, 0, 1", "1, 1, 1"})
+  void editReplacesOnlyTheDuplicateOfItsLostBase(String value, int shiftMillis, int conflictCount) {
+    deliverNote(1).requireJson();
+    String timestamp =
+        getDetails(STORY_FILE)
+            .path("history")
+            .valueStream()
+            .filter(revision -> revision.path("field").asText().equals("note"))
+            .findAny()
+            .orElseThrow()
+            .path("timestamp")
+            .asText();
+
+    sendDelivery(
+            2,
+            """
+            'action':'annotate','id':'%s','set':{'note':'2'},'base_deliveries':[],
+            'base_revisions':['00000000000000aa-1'],'base_values':[
+            {'revision':'00000000000000aa-1','field':'note','value':'%s','millis':%d}]\
+            """
+                .formatted(
+                    getId(STORY_FILE),
+                    value,
+                    Instant.parse(timestamp).toEpochMilli() + shiftMillis))
+        .requireJson();
+
+    assertThat(getDetails(STORY_FILE).path("conflicts")).hasSize(conflictCount);
   }
 
   private TestClient.Reply deliverNote(int sequence) {

@@ -23,21 +23,37 @@ import java.util.stream.Stream;
 final class PhoneSimulation {
   private static final long STEP_MICROS = 250 * MILLISECOND;
   private static final int MAX_FINAL_STEPS = 2000;
+  private static final int STEPS_AFTER_WAIVER = 40;
 
   /** These lose acknowledged changes, or refuse requests for another reason. */
   private static final Set<Fault> OMITTED_FAULTS =
       EnumSet.of(Fault.RESTORE, Fault.WIPE, Fault.CLONE, Fault.DAMAGE, Fault.DAMAGED_INDEX);
 
+  private enum Loss {
+    NONE,
+    /** One member is lost for good. */
+    LOST_MEMBER,
+    /**
+     * One member is restored from a backup. Browsers are killed, syncs of the tree fail, and the
+     * phones keep editing after the lost changes have been waived.
+     */
+    RESTORED_MEMBER
+  }
+
   private PhoneSimulation() {}
 
-  /** Runs {@code seed} twice: the second time, one member is lost for good. */
+  /** Runs {@code seed} once for each {@link Loss}. */
   static Map<String, Long> runSeed(long seed) {
-    Map<String, Long> counts = new TreeMap<>(runHousehold(seed, false));
-    runHousehold(seed, true).forEach((name, count) -> counts.merge(name, count, Long::sum));
+    Map<String, Long> counts = new TreeMap<>();
+    for (Loss loss : Loss.values()) {
+      runHousehold(seed, loss).forEach((name, count) -> counts.merge(name, count, Long::sum));
+    }
     return counts;
   }
 
-  private static Map<String, Long> runHousehold(long seed, boolean losesMember) {
+  private static Map<String, Long> runHousehold(long seed, Loss loss) {
+    boolean losesMember = loss != Loss.NONE;
+    boolean isRestore = loss == Loss.RESTORED_MEMBER;
     World world = new World(seed);
     DeliveriesCountOnce invariant = new DeliveriesCountOnce(world.counters);
     world.addInvariant(invariant);
@@ -54,20 +70,23 @@ final class PhoneSimulation {
     if (losesMember) {
       ReplicasConverge.await(world, world.events.getNowMicros());
     }
+    List<SimulatedDisk> backups = world.machines.stream().map(each -> each.disk.copy()).toList();
     for (int step = world.random.nextInt(100, 300); step > 0; step--) {
-      for (SimulatedPhone phone : phones) {
-        if (world.random.nextInt(5) == 0) {
-          phone.queueRandomEdit();
-        }
-      }
+      queueEdits(world, phones, isRestore);
       if (world.random.nextInt(5) == 0) {
         faults.injectFault((fault, _) -> !OMITTED_FAULTS.contains(fault));
       }
-      if (step == lossStep) {
+      if (step == lossStep && isRestore) {
+        int index = world.random.nextInt(world.machines.size());
+        Machine restored = world.machines.get(index);
+        world.crash(restored);
+        world.replaceDisk(restored, backups.get(index));
+        world.scheduleStart(restored);
+      } else if (step == lossStep) {
         Machine lost = world.machines.remove(world.random.nextInt(world.machines.size()));
         world.crash(lost);
       }
-      runStep(world, phones, true);
+      runStep(world, phones, true, isRestore);
     }
     faults.healAll();
     if (losesMember) {
@@ -82,10 +101,25 @@ final class PhoneSimulation {
       var snapshot = world.getRunningProcesses().getFirst().replica.getSnapshot();
       phones.forEach(phone -> phone.waiveLostChanges(snapshot));
     }
+    for (int step = 0; isRestore && step < STEPS_AFTER_WAIVER; step++) {
+      runStep(world, phones, false, true);
+      queueEdits(world, phones, true);
+    }
     deliverEdits(world, phones, SimulatedPhone::hasEdits);
     ReplicasConverge.await(world, world.events.getNowMicros());
     world.getRunningProcesses().forEach(invariant::checkFinalTree);
     return world.counters.getCounts();
+  }
+
+  private static void queueEdits(World world, List<SimulatedPhone> phones, boolean killsBrowsers) {
+    for (SimulatedPhone phone : phones) {
+      if (world.random.nextInt(5) == 0) {
+        phone.queueRandomEdit();
+      }
+      if (killsBrowsers && world.random.nextInt(10) == 0) {
+        phone.killOrFlushBrowser();
+      }
+    }
   }
 
   private static void deliverEdits(
@@ -94,17 +128,19 @@ final class PhoneSimulation {
       if (step == MAX_FINAL_STEPS) {
         throw new InvariantViolation("PhonesDeliver", "edits are pending after " + step + " steps");
       }
-      runStep(world, phones, false);
+      runStep(world, phones, false, false);
     }
   }
 
-  private static void runStep(World world, List<SimulatedPhone> phones, boolean areLinksLossy) {
+  private static void runStep(
+      World world, List<SimulatedPhone> phones, boolean areLinksLossy, boolean canSyncsFail) {
     for (SimulatedPhone phone : phones) {
       for (int count = world.random.nextInt(4); count > 0; count--) {
         SimulatedProcess process =
             world.machines.get(world.random.nextInt(world.machines.size())).process;
         if (process != null) {
-          phone.contactMember(process, areLinksLossy);
+          phone.contactMember(
+              process, areLinksLossy, !canSyncsFail || world.random.nextInt(4) == 0);
         }
       }
     }

@@ -73,7 +73,8 @@ final class SimulatedPhone {
   }
 
   /** The notes that the next edit replaces, and the revisions or pending edit that wrote them. */
-  private record ShownNote(List<String> texts, Set<Id> revisions, Set<DeliveryId> deliveries) {}
+  private record ShownNote(
+      List<String> texts, List<Delivery.BaseValue> values, Set<DeliveryId> deliveries) {}
 
   private final World world;
   private final RandomGenerator random;
@@ -81,8 +82,13 @@ final class SimulatedPhone {
   private final List<Id> files;
   private final boolean changesAlbums;
   private final List<Request> outbox = new ArrayList<>();
+
+  /** Those of {@link #outbox} that the stored tree has. */
+  private List<Request> includedRequests = List.of();
+
   private final Map<Id, ShownNote> shownNotes = new HashMap<>();
   private final Map<DeliveryId, List<String>> baseTexts = new HashMap<>();
+  private final Set<String> ownTexts = new HashSet<>();
   private final List<String> albumPaths = new ArrayList<>();
   private final Map<String, DeliveryId> albumDeliveries = new HashMap<>();
   private final Set<Id> linksOfLastAlbum = new HashSet<>();
@@ -91,6 +97,17 @@ final class SimulatedPhone {
   private final Map<String, Set<DeliveryId>> linkEdits = new HashMap<>();
 
   private VersionVector session;
+
+  /** What a kill leaves of {@link #session}, which the browser writes to its disk late. */
+  private VersionVector durableSession;
+
+  /** That of the stored tree, on which edits are based. */
+  private VersionVector treeVector;
+
+  /** What {@link #waiveLostChanges} had seen, and what the members held of it. */
+  private VersionVector waivedVector = VersionVector.EMPTY;
+
+  private VersionVector survivingVector = VersionVector.EMPTY;
 
   /** Covers the requests that have left {@link #outbox}. */
   private VersionVector predecessors;
@@ -110,6 +127,8 @@ final class SimulatedPhone {
     this.model = model;
     this.files = files;
     this.session = session;
+    this.durableSession = session;
+    this.treeVector = session;
     this.predecessors = session;
     this.changesAlbums = changesAlbums;
   }
@@ -133,12 +152,33 @@ final class SimulatedPhone {
 
   /** As {@code sync accept-stale} on the members, which all hold {@code snapshot}. */
   void waiveLostChanges(ReplicaSnapshot snapshot) {
-    session = session.intersect(snapshot.getFullVector());
-    for (Request request : outbox) {
-      if (!request.references().stream().allMatch(snapshot::covers)) {
-        DeliveryId id = Objects.requireNonNull(request.delivery()).id();
-        model.recordLostBase(Objects.requireNonNull(baseTexts.get(id)));
-      }
+    waivedVector = session.join(treeVector);
+    survivingVector = snapshot.getFullVector();
+    session = session.intersect(survivingVector);
+    durableSession = session;
+    treeVector = treeVector.intersect(survivingVector);
+    outbox.forEach(this::recordLostBases);
+  }
+
+  /** A value that this phone wrote is no exception: its edits never conflict with each other. */
+  private void recordLostBases(Request request) {
+    if (request.references().stream()
+        .anyMatch(id -> waivedVector.covers(id) && !survivingVector.covers(id))) {
+      DeliveryId id = Objects.requireNonNull(request.delivery()).id();
+      model.recordLostBase(
+          Objects.requireNonNull(baseTexts.get(id)).stream()
+              .filter(text -> !ownTexts.contains(text))
+              .toList());
+    }
+  }
+
+  /** Either kills the browser, or lets it write the session to its disk. */
+  void killOrFlushBrowser() {
+    if (random.nextBoolean()) {
+      world.counters.increment("killed browsers");
+      session = durableSession;
+    } else {
+      durableSession = session;
     }
   }
 
@@ -159,8 +199,11 @@ final class SimulatedPhone {
     }
   }
 
-  /** Sends {@code process} the oldest edit that it lacks, or else fetches its tree. */
-  void contactMember(SimulatedProcess process, boolean isLinkLossy) {
+  /**
+   * Sends {@code process} the oldest edit that it lacks, or else asks for its receipts and, if
+   * {@code syncsTree}, fetches its tree.
+   */
+  void contactMember(SimulatedProcess process, boolean isLinkLossy, boolean syncsTree) {
     if (!canServe(process)) {
       return;
     }
@@ -171,13 +214,15 @@ final class SimulatedPhone {
             .findFirst()
             .orElse(null);
     if (request == null) {
-      if (snapshot.covers(session)) {
-        readNotes(process);
+      if (snapshot.covers(session.join(treeVector))) {
+        if (syncsTree) {
+          readNotes(process);
+        }
         releaseEdits(process, snapshot);
       }
       return;
     }
-    VersionVector sentSession = session;
+    VersionVector sentSession = session.join(treeVector);
     List<Id> requiredChanges =
         Stream.concat(predecessors.getEntries().stream(), request.references().stream()).toList();
     BooleanSupplier send = () -> trySend(process, request, sentSession, requiredChanges);
@@ -212,7 +257,7 @@ final class SimulatedPhone {
   }
 
   private void releaseEdits(SimulatedProcess process, ReplicaSnapshot snapshot) {
-    List<Request> requests = List.copyOf(outbox);
+    List<Request> requests = outbox.stream().filter(includedRequests::contains).toList();
     var _ =
         process
             .engine
@@ -254,6 +299,8 @@ final class SimulatedPhone {
   private void readNotes(SimulatedProcess process) {
     var snapshot = process.replica.getSnapshot();
     session = session.join(snapshot.getFullVector());
+    treeVector = snapshot.getFullVector();
+    includedRequests = List.copyOf(outbox);
     for (Id file : files) {
       List<Revision> leaves = DeliveriesCountOnce.listNotes(snapshot, file);
       List<Revision> base =
@@ -262,13 +309,18 @@ final class SimulatedPhone {
           file,
           new ShownNote(
               base.stream().map(leaf -> leaf.body().decodeText()).toList(),
-              base.stream().map(Revision::id).collect(Collectors.toSet()),
+              base.stream().map(SimulatedPhone::describeBase).toList(),
               Set.of()));
     }
   }
 
+  private static Delivery.BaseValue describeBase(Revision leaf) {
+    String value = leaf.body().deleted() ? null : leaf.body().decodeText();
+    return new Delivery.BaseValue(leaf.id(), Fields.NOTE, leaf.timestamp(), value);
+  }
+
   private void queueNote(Id file) {
-    ShownNote base = shownNotes.getOrDefault(file, new ShownNote(List.of(), Set.of(), Set.of()));
+    ShownNote base = shownNotes.getOrDefault(file, new ShownNote(List.of(), List.of(), Set.of()));
     String text =
         base.texts().stream().limit(1).anyMatch(shown -> !shown.isEmpty()) && random.nextInt(5) == 0
             ? ""
@@ -277,12 +329,14 @@ final class SimulatedPhone {
     DeliveryId id =
         queueDelivery(
             file,
-            base.revisions(),
+            base.values(),
             base.deliveries(),
             (_, editor) -> editor.applyEdits(List.of(edit)),
             vector -> base.texts().forEach(shown -> model.recordReplacement(file, shown, vector)));
     baseTexts.put(id, base.texts());
-    shownNotes.put(file, new ShownNote(List.of(text), Set.of(), Set.of(id)));
+    ownTexts.add(text);
+    recordLostBases(outbox.getLast());
+    shownNotes.put(file, new ShownNote(List.of(text), List.of(), Set.of(id)));
   }
 
   private void queueAlbum() {
@@ -293,7 +347,7 @@ final class SimulatedPhone {
         path,
         queueDelivery(
             Id.NONE,
-            Set.of(),
+            List.of(),
             Set.of(),
             (_, editor) -> editor.putFolder(path, "", List.of()),
             _ -> {}));
@@ -310,7 +364,7 @@ final class SimulatedPhone {
           if (entry == null) {
             editor.addLinkToDeletedFolder(Objects.requireNonNull(album), file);
           } else {
-            editor.addLinks(Objects.requireNonNull(entry.path()), List.of(file));
+            editor.addLinks(Objects.requireNonNullElse(entry.path(), path), List.of(file));
           }
         };
     linksOfLastAlbum.add(file);
@@ -323,14 +377,19 @@ final class SimulatedPhone {
     BiConsumer<Tree, TreeEditor> edit =
         (_, editor) -> {
           Id album = editor.findCreatedFolder(Objects.requireNonNull(albumDeliveries.get(path)));
-          editor.removeLinkFromDeletedFolder(Objects.requireNonNull(album), file);
+          // A creation writes no folder where its duplicate has arrived ahead of its receipt.
+          if (album == null) {
+            editor.removeLinks(path, List.of(file));
+          } else {
+            editor.removeLinkFromDeletedFolder(album, file);
+          }
         };
     queueLinkEdit(path, file, edit);
   }
 
   private void queueLinkEdit(String path, Id file, BiConsumer<Tree, TreeEditor> edit) {
     Set<DeliveryId> earlierEdits = linkEdits.computeIfAbsent(path + file, _ -> new HashSet<>());
-    earlierEdits.add(queueDelivery(file, Set.of(), earlierEdits, edit, _ -> {}));
+    earlierEdits.add(queueDelivery(file, List.of(), earlierEdits, edit, _ -> {}));
   }
 
   private void queueAlbumChange(String path) {
@@ -357,7 +416,7 @@ final class SimulatedPhone {
 
   private DeliveryId queueDelivery(
       Id subject,
-      Set<Id> baseRevisions,
+      List<Delivery.BaseValue> baseValues,
       Set<DeliveryId> baseDeliveries,
       BiConsumer<Tree, TreeEditor> edit,
       Consumer<VersionVector> handleSuccess) {
@@ -368,6 +427,8 @@ final class SimulatedPhone {
         world.getWallClockMillis(world.machines.getFirst())
             + random.nextLong(-MAX_CLOCK_ERROR_MILLIS, MAX_CLOCK_ERROR_MILLIS);
     DeliveryId id = new DeliveryId(queueId, editCount);
+    Set<Id> baseRevisions =
+        baseValues.stream().map(Delivery.BaseValue::revision).collect(Collectors.toSet());
     List<Id> references = new ArrayList<>(baseRevisions);
     Set<DeliveryId> bases = new HashSet<>(baseDeliveries);
     for (Request retained : outbox) {
@@ -378,15 +439,16 @@ final class SimulatedPhone {
     Delivery delivery = new Delivery(id, subject, baseRevisions, bases, null, editMillis);
     Action action =
         (process, requiredChanges) -> {
+          Delivery resolved = delivery.resolveBases(process.replica.getSnapshot(), baseValues);
           Consumer<TreeEditor> apply =
               editor -> {
                 if (requiredChanges != null
-                    && !delivery.canApplyTo(process.replica.getSnapshot(), requiredChanges)) {
+                    && !resolved.canApplyTo(process.replica.getSnapshot(), requiredChanges)) {
                   throw new HometreeException(ErrorCode.REPLICA_BEHIND, "a dependency is missing");
                 }
                 edit.accept(process.tree, editor);
               };
-          if (process.tree.getEditor().deliverEdit(delivery, apply)) {
+          if (process.tree.getEditor().deliverEdit(resolved, apply)) {
             model.recordApplication(id);
           }
         };

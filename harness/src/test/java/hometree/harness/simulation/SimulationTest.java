@@ -122,6 +122,7 @@ class SimulationTest {
             "edits applied by a further member",
             "delayed requests",
             "changed albums",
+            "killed browsers",
             "redelivered edits");
   }
 

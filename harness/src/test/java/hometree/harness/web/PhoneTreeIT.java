@@ -221,7 +221,7 @@ class PhoneTreeIT extends PairedPhoneFixture {
     reloadOffline();
     runScript(
         """
-        const { appendEdits } = await import(new URL("offline/outbox.js", location));
+        const { appendEdits } = await import(new URL("offline/outbox-append.js", location));
         await appendEdits(Array.from({ length: 100 }, (_, index) => (
           { name: "album", request: { action: "create_folder", folder: `/Albums/${index}` } })));
         const { getAll } = IDBObjectStore.prototype;

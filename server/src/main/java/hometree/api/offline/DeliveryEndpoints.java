@@ -71,6 +71,7 @@ public final class DeliveryEndpoints implements Endpoints {
             "delivery_id",
             "edited_at",
             "base_revisions",
+            "base_values",
             "base_deliveries",
             "seen_entry",
             "seen_ancestor",
@@ -84,11 +85,12 @@ public final class DeliveryEndpoints implements Endpoints {
             "folder_delivery",
             "folder_revisions",
             "required_changes",
-            "required_token");
+            "required_token",
+            "tree_token");
     // A restored store may lack this delivery's receipt.
     sessions.awaitConfirmedState();
     sessions.awaitCurrentTree();
-    String token = exchange.findHeader(SessionGate.HEADER);
+    String token = ReceiptEndpoints.findSeenToken(exchange, body);
     if (body.hasMember("required_changes") && !sessions.coversToken(token)) {
       try {
         applyDelivery(exchange, body, /* isBehind= */ true);
@@ -107,7 +109,9 @@ public final class DeliveryEndpoints implements Endpoints {
   private void applyDelivery(Exchange exchange, JsonObject body, boolean isBehind)
       throws IOException {
     List<CopyEdit> copyEdits = listCopyEdits(exchange.openTree(tree), body);
-    Delivery delivery = parseDelivery(body, exchange.getGrant(), copyEdits);
+    Delivery delivery =
+        parseDelivery(body, exchange.getGrant(), copyEdits)
+            .resolveBases(replica.getSnapshot(), parseBaseValues(body));
     boolean isNew =
         tree.getEditor()
             .deliverEdit(
@@ -328,6 +332,21 @@ public final class DeliveryEndpoints implements Endpoints {
             : null,
         grant.isScoped() ? null : parseSeenEntry(body.getScalars("seen_entry")),
         body.hasMember("edited_at") ? parseEditMillis(body.requireString("edited_at")) : null);
+  }
+
+  private static List<Delivery.BaseValue> parseBaseValues(JsonObject body) {
+    if (!body.hasMember("base_values")) {
+      return List.of();
+    }
+    return body.requireObjects("base_values", TreeEditor.MAX_EDITS).stream()
+        .map(item -> item.restrictTo("revision", "field", "millis", "value"))
+        .map(item ->
+            new Delivery.BaseValue(
+                Id.parse(item.requireString("revision")),
+                item.requireString("field"),
+                item.requireLong("millis", Long.MIN_VALUE, Long.MAX_VALUE),
+                item.findString("value")))
+        .toList();
   }
 
   private static long parseEditMillis(String text) {

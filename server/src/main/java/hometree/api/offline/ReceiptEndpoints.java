@@ -11,18 +11,25 @@ import hometree.model.Id;
 import hometree.model.VersionVector;
 import hometree.node.Node;
 import hometree.node.SessionGate;
+import hometree.node.SessionTokens;
 import hometree.replica.Replica;
+import hometree.sync.SyncStatus;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a client which of its edits, and of the changes that it has seen, the household holds. */
 public final class ReceiptEndpoints implements Endpoints {
   private final SessionGate sessions;
   private final Replica replica;
+  private final Supplier<SyncStatus> getSyncStatus;
 
   public ReceiptEndpoints(Node node) {
     this.sessions = node.getSessionGate();
     this.replica = node.getReplica();
+    this.getSyncStatus = node::getSyncStatus;
   }
 
   @Override
@@ -42,6 +49,16 @@ public final class ReceiptEndpoints implements Endpoints {
             .toList());
   }
 
+  /** Returns a token that covers the session and the client's stored tree. */
+  static @Nullable String findSeenToken(Exchange exchange, JsonObject body) {
+    String sessionToken = exchange.findHeader(SessionGate.HEADER);
+    String treeToken = body.findString("tree_token");
+    if (sessionToken == null || sessionToken.isBlank()) {
+      return treeToken;
+    }
+    return treeToken == null ? sessionToken : SessionTokens.joinTokens(sessionToken, treeToken);
+  }
+
   static void writeVector(JsonGenerator json, String name, VersionVector vector)
       throws IOException {
     Json.writeStrings(json, name, vector.getEntries().stream().map(Id::toString).toList());
@@ -54,12 +71,15 @@ public final class ReceiptEndpoints implements Endpoints {
   }
 
   private void sendReceipts(Exchange exchange) throws IOException {
-    JsonObject body = exchange.readJson("receipts");
+    JsonObject body = exchange.readJson("receipts", "tree_token");
     sessions.awaitConfirmedState();
-    boolean isBehind = !sessions.coversToken(exchange.findHeader(SessionGate.HEADER));
+    boolean isBehind = !sessions.coversToken(findSeenToken(exchange, body));
     VersionVector held = findHeldChanges(replica.getSnapshot(), body);
     VersionVector replicated = isBehind ? VersionVector.EMPTY : sessions.computeReplicated(held);
+    Collection<SyncStatus.Peer> peers = getSyncStatus.get().peers().values();
+    boolean isIsolated = !peers.isEmpty() && peers.stream().noneMatch(SyncStatus.Peer::isConnected);
     exchange.sendJson(json -> {
+      json.writeBooleanField("can_replicate", !isBehind && !isIsolated);
       writeVector(json, "held", held);
       writeVector(json, "replicated", replicated);
     });

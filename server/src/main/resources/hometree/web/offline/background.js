@@ -20,7 +20,6 @@ import { refreshStorageState, requestPersistence } from "./storage-manager.js";
 import { routeRequest } from "./transport.js";
 import { isStoreVerified } from "./tree-store.js";
 import {
-  acceptOlderTree,
   isSessionLost,
   loadManifest,
   peekManifest,
@@ -35,7 +34,7 @@ export const phoneState = {
   manifest: /** @type {Manifest | null} */ (null),
   pendingCount: 0,
   refusedCount: 0,
-  /** Whether the stored tree has gone back, because the household has lost changes. */
+  /** Whether this phone has seen changes that no member has any more, and so cannot sync. */
   hasLostChanges: false,
   /** @type {Map<string, unknown>} the latest failure, by task */
   errors: new Map(),
@@ -125,15 +124,15 @@ async function updateTree() {
     manifest?.sessionToken === getSessionToken() &&
     (await isStoreVerified()) &&
     selectLaterEdits(await listDeliveredEdits(), manifest).length === 0;
-  if (isCurrent) return;
+  if (isCurrent) return void (phoneState.hasLostChanges = false);
   const startResumeCount = resumeCount;
   try {
     await syncTree();
   } catch (error) {
-    if (!hasErrorCode(error, "replica_behind") || !(await isSessionLost())) throw error;
-    await acceptOlderTree();
-    phoneState.hasLostChanges = true;
+    phoneState.hasLostChanges = hasErrorCode(error, "replica_behind") && (await isSessionLost());
+    throw error;
   }
+  phoneState.hasLostChanges = false;
   phoneState.manifest = await peekManifest();
   syncedChangeCount = startCount;
   pinState.isTreeCurrent = resumeCount === startResumeCount;

@@ -8,6 +8,7 @@ import {
   listLastReceipts,
   parseChangeId,
 } from "./receipt-vectors.js";
+import { readManifest } from "./tree-store.js";
 
 /** What has left the outbox, and a member must hold before it takes a later edit. */
 const PREDECESSORS_KEY = `predecessors:${new URL(".", location.href).pathname}`;
@@ -16,20 +17,42 @@ const MAX_PREDECESSOR_STREAMS = 64;
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 
 /**
- * Asks the selected member about the receipts of `edits`.
- * @param {QueuedEdit[]} edits
+ * Edits are based on the stored tree, which may be newer than the session: a kill can lose the
+ * session's latest token. A member that lacks a change of either is behind.
  */
-export async function fetchReceiptFilters(edits) {
+export async function readTreeToken() {
+  return (await readManifest())?.coveringToken ?? undefined;
+}
+
+/**
+ * Asks the selected member about the receipts of `edits`.
+ * @param {Pick<QueuedEdit, "receipts">[]} edits
+ * @param {string | undefined} treeToken
+ */
+export async function fetchReceiptFilters(edits, treeToken) {
   const receipts = listLastReceipts(edits);
-  const sendRequest = () =>
-    sendToDevice("POST", "offline/receipts", {
-      isRead: true,
-      body: JSON.stringify({ receipts }),
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-    });
   const { held = [], replicated = [] } =
-    receipts.length > 0 ? await (await sendRequest()).json() : {};
+    receipts.length > 0 ? await fetchReceipts(receipts, treeToken) : {};
   return { listHeld: createReceiptFilter(held), listReplicated: createReceiptFilter(replicated) };
+}
+
+/** Resolves to whether the selected member could have an edit confirmed by a second one now. */
+export async function canReplicateEdits() {
+  return (await fetchReceipts([], await readTreeToken())).can_replicate;
+}
+
+/**
+ * @param {string[]} receipts
+ * @param {string | undefined} treeToken
+ * @returns {Promise<{held: string[], replicated: string[], can_replicate: boolean}>}
+ */
+async function fetchReceipts(receipts, treeToken) {
+  const response = await sendToDevice("POST", "offline/receipts", {
+    isRead: true,
+    body: JSON.stringify({ receipts, tree_token: treeToken }),
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+  });
+  return response.json();
 }
 
 /**
@@ -81,7 +104,7 @@ function listReferences(request) {
 
 /**
  * Returns the members of a request that let a member which is behind the session apply `edit`.
- * @param {QueuedEdit} edit
+ * @param {NewEdit} edit
  */
 export function describeDependencies({ request, ownChanges = [] }) {
   const { changes, token } = readPredecessors();

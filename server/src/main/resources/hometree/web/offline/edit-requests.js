@@ -2,6 +2,7 @@
 import { ignoreErrorCode } from "../core/api.js";
 import { getParentPath, normalizePath } from "../core/paths.js";
 import { isDeliveryId } from "./outbox.js";
+import { listShownValues, recordShownValues } from "./shown-values.js";
 
 /** Excludes the IDs of groups, and the paths that stand for queued folders. */
 const STORED_ID = /^[0-9a-f]+-\d+$/;
@@ -45,9 +46,11 @@ export function buildAnnotationRequest(edit) {
  */
 async function convertAnnotation(view, edit) {
   const details = await view.loadDetails({ id: edit.id });
+  recordShownValues(details);
+  const request = { ...buildAnnotationRequest(edit), ...describeEntry(details) };
   return {
     name: details.name,
-    request: { ...buildAnnotationRequest(edit), ...describeEntry(details) },
+    request: { ...request, base_values: listShownValues(request.base_revisions) },
   };
 }
 

@@ -1,7 +1,7 @@
 // Stores the queued edits, and a second copy of those that are not secured. Chromium evicts or
-// discards IndexedDB without localStorage. While IndexedDB is full, new edits overflow into
-// localStorage, which has its own quota.
-import { isStorageFull, readValues, runTransaction, writeValue } from "./database.js";
+// discards IndexedDB without localStorage. A reserve keeps room for edits in a full database. Beyond
+// it, new edits overflow into localStorage, which has its own quota.
+import { deleteValues, isStorageFull, readValues, runTransaction, writeValue } from "./database.js";
 
 const STORAGE_KEY = "outbox";
 const OVERFLOW_KEY = "outbox-overflow";
@@ -9,6 +9,11 @@ const OVERFLOW_KEY = "outbox-overflow";
 const FIRST_OVERFLOW_SEQUENCE = 2 ** 40;
 /** Only a new database lacks it. After a kill, the second copy can still hold delivered edits. */
 const RESTORED_KEY = "outbox-restored";
+const RESERVE_KEY = "outbox-reserve";
+/** About 1,000 edits. */
+const RESERVE_BYTES = 1 << 20;
+/** The limit of `crypto.getRandomValues`. */
+const MAX_RANDOM_BYTES = 1 << 16;
 /** Leaves most of localStorage's 5 million characters to the pairing's token. */
 const MAX_BACKUP_CHARACTERS = 2_000_000;
 /** The page's keys. Any other gives way, because the edits exist nowhere else. */
@@ -43,8 +48,17 @@ function readOverflow() {
   return text ? JSON.parse(text) : { nextSequence: FIRST_OVERFLOW_SEQUENCE, edits: [] };
 }
 
+/**
+ * A browser writes localStorage to its disk seconds later, so the caller must not confirm `added`
+ * until two members have them.
+ * @param {Omit<QueuedEdit, "sequence">[]} added
+ */
+export function writeOverflow(added) {
+  return navigator.locks.request("outbox-store", () => changeOverflow({ added }));
+}
+
 /** @param {OutboxChanges} changes of which those of the database are ignored */
-function writeOverflow({ added = [], replaced = [], deletedSequences = [] }) {
+function changeOverflow({ added = [], replaced = [], deletedSequences = [] }) {
   const { nextSequence, edits } = readOverflow();
   if (edits.length + added.length === 0) return;
   const replacements = new Map(replaced.map((edit) => [edit.sequence, edit]));
@@ -70,18 +84,12 @@ async function readDatabaseEdits() {
   }));
 }
 
-/**
- * Resolves to whether the added edits have overflowed. A browser writes localStorage to its disk
- * seconds later, so the caller must not confirm those until a member has them.
- * @param {OutboxChanges} changes
- * @param {boolean} [mayOverflow]
- */
-export function writeOutbox(changes, mayOverflow = false) {
+/** @param {OutboxChanges} changes */
+export function writeOutbox(changes) {
   return navigator.locks.request("outbox-store", async () => {
     if (!changes.added) {
-      writeOverflow(changes);
-      await writeDatabase(changes);
-      return false;
+      changeOverflow(changes);
+      return writeDatabase(changes);
     }
     // The edits that have overflowed earlier must stay ahead of these.
     const earlier = (await readOutbox()).filter(
@@ -90,15 +98,8 @@ export function writeOutbox(changes, mayOverflow = false) {
     const moved = earlier.map((edit) =>
       JSON.parse(JSON.stringify({ ...edit, sequence: undefined })),
     );
-    try {
-      await writeDatabase({ added: [...moved, ...changes.added] });
-    } catch (error) {
-      if (!mayOverflow || !isStorageFull(error)) throw error;
-      writeOverflow(changes);
-      return true;
-    }
-    writeOverflow({ deletedSequences: readOverflow().edits.map(({ sequence }) => sequence) });
-    return false;
+    await writeDatabase({ added: [...moved, ...changes.added] });
+    changeOverflow({ deletedSequences: readOverflow().edits.map(({ sequence }) => sequence) });
   });
 }
 
@@ -109,10 +110,16 @@ export function writeOutbox(changes, mayOverflow = false) {
 async function writeDatabase({ added = [], replaced = [], deletedSequences = [] }) {
   const isRestored = (await readValues("state", RESTORED_KEY)).length > 0;
   const lostEdits = isRestored ? [] : await listLostEdits();
-  await runTransaction("outbox", "readwrite", (store) => {
-    [...lostEdits, ...added].forEach((edit) => store.add(edit));
-    replaced.forEach((edit) => edit.sequence < FIRST_OVERFLOW_SEQUENCE && store.put(edit));
-    deletedSequences.forEach((sequence) => store.delete(sequence));
+  const commitChanges = () =>
+    runTransaction("outbox", "readwrite", (store) => {
+      [...lostEdits, ...added].forEach((edit) => store.add(edit));
+      replaced.forEach((edit) => edit.sequence < FIRST_OVERFLOW_SEQUENCE && store.put(edit));
+      deletedSequences.forEach((sequence) => store.delete(sequence));
+    });
+  await commitChanges().catch(async (error) => {
+    if (!isStorageFull(error) || !(await hasReserve())) throw error;
+    await deleteValues("state", [RESERVE_KEY]);
+    await commitChanges();
   });
   cachedEdits = null;
   changeChannel.postMessage(null);
@@ -124,8 +131,20 @@ async function writeDatabase({ added = [], replaced = [], deletedSequences = [] 
   }
 }
 
-export function restoreOutbox() {
-  return writeOutbox({});
+/** Restores the edits that the database has lost, and the reserve if there is room for it. */
+export async function restoreOutbox() {
+  await writeOutbox({});
+  if (await hasReserve()) return;
+  // The browser compresses values.
+  const bytes = new Uint8Array(RESERVE_BYTES);
+  for (let offset = 0; offset < RESERVE_BYTES; offset += MAX_RANDOM_BYTES)
+    crypto.getRandomValues(bytes.subarray(offset, offset + MAX_RANDOM_BYTES));
+  await writeValue("state", bytes.buffer, RESERVE_KEY);
+}
+
+async function hasReserve() {
+  const request = await runTransaction("state", "readonly", (store) => store.count(RESERVE_KEY));
+  return request.result > 0;
 }
 
 async function listLostEdits() {

@@ -5,7 +5,7 @@ import { isStorageFull, readValues } from "./database.js";
 import {
   describeDependencies,
   fetchReceiptFilters,
-  linkOwnChanges,
+  readTreeToken,
   recordReleasedEdits,
 } from "./edit-receipts.js";
 import { isSecured, readOutbox, writeOutbox } from "./outbox-store.js";
@@ -13,8 +13,6 @@ import { isSecured, readOutbox, writeOutbox } from "./outbox-store.js";
 const DELIVERY_TIMEOUT_MILLIS = 30_000;
 /** Storing outcomes rereads the whole queue. An edit without one is only sent again. */
 const MAX_UNSTORED_OUTCOMES = 200;
-/** Members retain 32 receipts per entry and queue, duplicates included, and need those of a base. */
-const MAX_RECEIPTS_PER_ENTRY = 16;
 /** After any other failure, the edit is sent again. */
 const FINAL_ERROR_CODES = [
   "already_exists",
@@ -26,12 +24,6 @@ const FINAL_ERROR_CODES = [
   "not_a_file",
   "not_found",
 ];
-
-/** Each start of the page has its own, so that restored browser data cannot repeat a delivery ID. */
-let queueId = "";
-let lastDeliveryNumber = 0;
-/** @type {Map<string | undefined, number>} by entry ID, the number of edits under `queueId` */
-const editCounts = new Map();
 
 /** @type {Map<number, QueuedEdit>} by sequence, the answered edits whose outcome is not stored yet */
 const unstoredEdits = new Map();
@@ -63,23 +55,13 @@ export async function readEdits() {
   );
 }
 
-/** @param {string | undefined} entryId */
-function createDeliveryId(entryId) {
-  if (!queueId || editCounts.get(entryId) === MAX_RECEIPTS_PER_ENTRY) {
-    queueId = crypto.randomUUID();
-    editCounts.clear();
-  }
-  editCounts.set(entryId, (editCounts.get(entryId) ?? 0) + 1);
-  return `${queueId}/${++lastDeliveryNumber}`;
-}
-
 /**
  * With it, the members that apply the same edit give it the same timestamp.
  * @template {NewEdit} Edit
  * @param {Edit} edit
  * @returns {Edit}
  */
-function addEditTime(edit) {
+export function addEditTime(edit) {
   return { ...edit, request: { ...edit.request, edited_at: new Date().toISOString() } };
 }
 
@@ -90,33 +72,6 @@ async function storeMissingEditTimes() {
     if (edits.length > 0) await writeOutbox({ replaced: edits.map(addEditTime) });
   } catch (error) {
     if (!isStorageFull(error)) throw error;
-  }
-}
-
-/**
- * Resolves once `edits` are in the database or, if that is full, on a member.
- * @param {NewEdit[]} edits
- * @param {boolean} [isOnline]
- */
-export async function appendEdits(edits, isOnline = false) {
-  const retainedEdits = Map.groupBy(
-    (await readEdits()).filter((edit) => edit.receipts),
-    (edit) => edit.request.id,
-  );
-  const added = edits.map((edit) => ({
-    ...addEditTime(linkOwnChanges(edit, retainedEdits)),
-    deliveryId: createDeliveryId(edit.request.id),
-  }));
-  if (!(await writeOutbox({ added }, isOnline))) return;
-  try {
-    await deliverEdits();
-  } catch (error) {
-    const ids = new Set(added.map((edit) => edit.deliveryId));
-    const pending = (await readEdits()).filter(
-      (edit) => ids.has(edit.deliveryId) && isPending(edit),
-    );
-    await deleteEdits(pending.map((edit) => edit.sequence));
-    throw error;
   }
 }
 
@@ -143,19 +98,20 @@ export function deliverEdits() {
       await storeMissingEditTimes();
       const edits = await readEdits();
       const editsById = new Map(edits.map((edit) => [edit.deliveryId, edit]));
-      let filters = await fetchReceiptFilters(edits);
+      const treeToken = await readTreeToken();
+      let filters = await fetchReceiptFilters(edits, treeToken);
       const lackedEdits = edits.filter((edit) =>
         edit.receipts ? filters.listHeld(edit).length === 0 : isPending(edit),
       );
       for (const [index, queued] of lackedEdits.entries()) {
         const edit = { ...queued, request: inheritRefusedBases(queued.request, editsById) };
-        Object.assign(edit, await deliverEdit(edit));
+        Object.assign(edit, await deliverEdit(edit, treeToken));
         editsById.set(edit.deliveryId, edit);
         unstoredEdits.set(edit.sequence, edit);
         if ((index + 1) % MAX_UNSTORED_OUTCOMES === 0) await storeOutcomes();
       }
       const unsecuredEdits = [...editsById.values()].filter((edit) => !isSecured(edit));
-      if (lackedEdits.length > 0) filters = await fetchReceiptFilters(unsecuredEdits);
+      if (lackedEdits.length > 0) filters = await fetchReceiptFilters(unsecuredEdits, treeToken);
       for (const edit of unsecuredEdits) {
         // The stored tree may show any application that this member holds.
         const heldCount = filters.listHeld(edit).length;
@@ -182,14 +138,18 @@ function inheritRefusedBases(request, editsById) {
   return {
     ...request,
     base_revisions: [...new Set(requests.flatMap((other) => other.base_revisions ?? []))],
+    base_values: requests.flatMap((other) => other.base_values ?? []),
     base_deliveries: [...new Set(requests.flatMap((other) => other.base_deliveries ?? []))],
   };
 }
 
-/** @param {QueuedEdit} edit */
-async function deliverEdit(edit) {
+/**
+ * @param {Omit<QueuedEdit, "sequence">} edit
+ * @param {string | undefined} treeToken
+ */
+export async function deliverEdit(edit, treeToken) {
   try {
-    const request = { ...edit.request, ...describeDependencies(edit) };
+    const request = { ...edit.request, ...describeDependencies(edit), tree_token: treeToken };
     const response = await sendEdit(request, edit.deliveryId, true);
     const { first_change: first, receipt: last } = await response.json();
     const receipts = last && [...(edit.receipts ?? []), { first, last }];

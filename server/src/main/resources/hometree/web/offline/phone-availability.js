@@ -1,4 +1,5 @@
 // Rewrites the `availability` in responses, which describes the paired device, to describe the phone.
+import { recordShownValues } from "./shown-values.js";
 import { checkStoredContent } from "./stored-files.js";
 
 const ENTRY_OPERATIONS = ["list", "search", "stat", "whereis", "duplicates", "du"];
@@ -18,6 +19,7 @@ export function addPhoneAvailability(transport) {
       if (!key.startsWith("attribute") && value?.availability && value.device) entries.push(value);
       return value;
     });
+    if (operation === "stat") recordShownValues(json);
     // A browser that denies storage has no file.
     const isStored = await checkStoredContent(entries).catch(() => []);
     for (const [index, entry] of entries.entries()) {

@@ -21,7 +21,7 @@ export function createVector(ids) {
   return [...vector].map((entry) => entry.join("-"));
 }
 
-/** @param {QueuedEdit[]} edits */
+/** @param {Pick<QueuedEdit, "receipts">[]} edits */
 export function listLastReceipts(edits) {
   return createVector(edits.flatMap(({ receipts = [] }) => receipts.map(({ last }) => last)));
 }
@@ -32,7 +32,7 @@ export function listLastReceipts(edits) {
  */
 export function createReceiptFilter(vector) {
   const sequences = new Map(vector.map(parseChangeId).map((id) => [id.stream, id.sequence]));
-  return (/** @type {QueuedEdit} */ { receipts = [] }) =>
+  return (/** @type {Pick<QueuedEdit, "receipts">} */ { receipts = [] }) =>
     receipts.filter(({ last }) => {
       const { stream, sequence } = parseChangeId(last);
       return sequence <= (sequences.get(stream) ?? 0);

@@ -1,12 +1,12 @@
 // Sends each request of a paired phone to the device or, while that is unreachable, answers it locally.
 import { ApiError, apiEvents, hasErrorCode, sendToDevice } from "../core/api.js";
 import { sleep } from "../core/tasks.js";
-import { isStorageFull } from "./database.js";
 import { buildAnnotationRequest, convertWrite } from "./edit-requests.js";
 import { applyQueuedEdits } from "./edited-details.js";
 import { recordUnqueuedWrite } from "./edit-receipts.js";
 import { requestStatus } from "./member-selection.js";
-import { appendEdits, deliverEdits, isPending, readEdits, sendEdit } from "./outbox.js";
+import { deliverEdits, isPending, readEdits, sendEdit } from "./outbox.js";
+import { appendEdits } from "./outbox-append.js";
 import { answerPinRequest } from "./pin-store.js";
 import {
   createOfflineError,
@@ -109,10 +109,9 @@ async function routeWrite(manifest, method, operation, options) {
     edits &&
     (await appendEdits(edits, !connection.signal.aborted).then(
       () => true,
-      (error) => {
-        // Without a stored tree, the browser may deny all storage.
-        if (error instanceof ApiError || error?.name === "TimeoutError") throw error;
-        if (manifest && (!isStorageFull(error) || connection.signal.aborted)) throw error;
+      async (error) => {
+        // A browser that denies storage has no stored tree and no queue.
+        if (manifest || (await readEdits().catch(() => null))) throw error;
       },
     ));
   if (isQueued) {

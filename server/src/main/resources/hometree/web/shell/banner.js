@@ -87,6 +87,13 @@ function createContent(isBehind) {
       "It no longer receives changes or takes edits. To come back, it needs a new invitation.",
     );
   }
+  if (phoneState.hasLostChanges && status?.state !== "recovering") {
+    return createNotice(
+      "Some recent changes were lost",
+      "No device has them any more, as after a restore. This phone still shows them, and gets no newer changes until you continue. It keeps its own edits.",
+      createButton("Continue without them", acceptOlderTree),
+    );
+  }
   if (isBehind || status?.state === "recovering") {
     const transfer = status?.transfer;
     // A phone can waive its own session, but not a device's recovery.
@@ -110,13 +117,6 @@ function createContent(isBehind) {
       "Not every edit was saved",
       `The device refused ${formatCount(refusedCount, "edit")} made offline.`,
       createElement("a", { class: "button", href: buildLink("pins") }, "Review"),
-    );
-  }
-  if (phoneState.hasLostChanges) {
-    return createNotice(
-      "Some recent changes were lost",
-      "No device has them any more, as after a restore. This phone has sent its own edits again.",
-      createButton("Dismiss", () => (phoneState.hasLostChanges = false)),
     );
   }
   return null;
