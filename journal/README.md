@@ -147,6 +147,7 @@ Each file records one design decision: the problem, every option with its number
 - [Modules and packages](module-layout.md)
 - [One interface for the operating system](platform-interface.md)
 - [One scheduler](scheduler.md)
+- [An idle device](idle-device.md)
 - [Packaging](packaging.md)
 - [Start-up time of a command](command-start-up.md)
 - [The garbage collector of computers](collector.md)

@@ -709,6 +709,7 @@ public final class Replica {
     snapshot = published;
     publishedRebuildCount = rebuildCount;
     localCommitCount.addAndGet(local.isEmpty() ? 0 : 1);
+    environment.scheduler().getLoad().recordCommit();
     memoryReleaser.scheduleRelease();
     CommitObserver current = observer;
     if (current != null) {

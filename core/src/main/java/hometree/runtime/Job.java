@@ -72,9 +72,22 @@ public final class Job implements AutoCloseable {
     signal();
   }
 
+  /** Requests a run now and after each {@link LoadSignal#getPollInterval}. */
+  public void startPolling() {
+    scheduler.getPollTimer().addJob(this);
+    signal();
+  }
+
+  synchronized void signalUnlessRunning(Duration delay) {
+    if (!isRunning) {
+      signalAfter(delay);
+    }
+  }
+
   /** Prevents further runs, and waits up to {@link Scheduler#CLOSE_TIMEOUT} for a current one. */
   @Override
   public void close() {
+    scheduler.getPollTimer().removeJob(this);
     synchronized (this) {
       isClosed = true;
       restartTimer();

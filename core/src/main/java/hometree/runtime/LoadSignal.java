@@ -13,6 +13,9 @@ public final class LoadSignal {
   /** Bridges the time between two requests for a backlog on a saturated link. */
   static final Duration BACKLOG_GAP = Duration.ofMillis(500);
 
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(10);
+  private static final int IDLE_TIME_DIVISOR = 4;
+
   private final LongSupplier monotonicNanos;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile long requestNanos = Long.MIN_VALUE;
@@ -20,8 +23,30 @@ public final class LoadSignal {
   private volatile long backlogNanos = Long.MIN_VALUE;
   private volatile long backlogStartNanos = Long.MIN_VALUE;
 
+  /** Of the last commit, or else of the start. */
+  private volatile long commitNanos;
+
   LoadSignal(LongSupplier monotonicNanos) {
     this.monotonicNanos = monotonicNanos;
+    commitNanos = monotonicNanos.getAsLong();
+  }
+
+  /** Records a commit, which shortens the poll interval but does not make the device busy. */
+  public void recordCommit() {
+    commitNanos = monotonicNanos.getAsLong();
+  }
+
+  /**
+   * Returns the time between two looks at what no event reports: a quarter of the time since the
+   * last request, commit or bulk work, from {@link Scheduler#POLL_INTERVAL} to 10 s.
+   */
+  public Duration getPollInterval() {
+    long activityNanos = Math.max(commitNanos, Math.max(requestNanos, bulkWorkNanos));
+    return Duration.ofNanos(
+        Math.clamp(
+            (monotonicNanos.getAsLong() - activityNanos) / IDLE_TIME_DIVISOR,
+            Scheduler.POLL_INTERVAL.toNanos(),
+            MAX_POLL_INTERVAL.toNanos()));
   }
 
   /** Records that a client is browsing. */

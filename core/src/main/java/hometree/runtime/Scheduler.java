@@ -12,12 +12,13 @@ public final class Scheduler {
   /** How long a shutdown waits for work that a disk or a socket blocks. */
   public static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** How often an idle device looks for what no event reports, such as a change of network. */
+  /** How often an active device looks for what no event reports, such as a change of network. */
   public static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
   private final TaskRunner runner;
   private final LoadSignal load;
   private final JobMonitor jobMonitor = new JobMonitor();
+  private final PollTimer pollTimer = new PollTimer(this);
   private final Executor interactiveExecutor;
   private final Executor replicationExecutor;
 
@@ -86,6 +87,10 @@ public final class Scheduler {
   /** Calls {@code callback}, which must not block, after {@code delay}. */
   public TaskRunner.Timer startTimer(Duration delay, Runnable callback) {
     return runner.startTimer(Math.max(0, delay.toNanos()), callback);
+  }
+
+  PollTimer getPollTimer() {
+    return pollTimer;
   }
 
   void execute(WorkClass workClass, Runnable task) {

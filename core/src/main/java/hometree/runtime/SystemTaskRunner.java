@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class SystemTaskRunner implements TaskRunner {
+  /** Longer than the longest poll interval, so that a poll creates no thread. */
+  private static final Duration THREAD_IDLE_TIMEOUT = Duration.ofSeconds(15);
+
   public static final SystemTaskRunner INSTANCE = new SystemTaskRunner();
 
   /** Gives each task a thread, for I/O that is neither simulated nor ended with a component. */
@@ -66,7 +70,12 @@ public final class SystemTaskRunner implements TaskRunner {
 
   private static ExecutorService createPool(WorkClass workClass) {
     String namePrefix = workClass.name().toLowerCase(Locale.ROOT) + "-";
-    return Executors.newCachedThreadPool(
+    return new ThreadPoolExecutor(
+        0,
+        Integer.MAX_VALUE,
+        THREAD_IDLE_TIMEOUT.toNanos(),
+        TimeUnit.NANOSECONDS,
+        new SynchronousQueue<>(),
         Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
 }

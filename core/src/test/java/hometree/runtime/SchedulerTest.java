@@ -172,6 +172,28 @@ class SchedulerTest {
     assertThat(runner.getTimerCount()).isZero();
   }
 
+  @Test
+  void pollsSlowDownUntilTheNextCommit() {
+    try (Job job =
+        scheduler.createJob("job", WorkClass.BLOCKING, () -> startMillis.add(nowMillis))) {
+      job.startPolling();
+      runUntil(8_001);
+      assertThat(startMillis).containsExactly(0L, 2_000L, 4_000L, 6_000L, 8_000L);
+
+      runUntil(60_000);
+      startMillis.clear();
+      runUntil(100_000);
+      assertThat(startMillis).hasSize(4);
+
+      runUntil(101_000);
+      startMillis.clear();
+      scheduler.getLoad().recordCommit();
+      runUntil(105_000);
+      assertThat(startMillis).containsExactly(102_000L, 104_000L);
+    }
+    assertThat(runner.getTimerCount()).isZero();
+  }
+
   private void runUntil(long endMillis) {
     for (; nowMillis < endMillis; nowMillis++) {
       runner.runDueTimers();

@@ -491,10 +491,21 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   }
 
   private boolean probeAndAdvance() {
-    if (schedule.takeDueProbe()) {
+    if (schedule.takeDueProbe(getMinProbeInterval())) {
       probeVolume();
     }
     return isRunning && advance();
+  }
+
+  /** A fixed disk on which nothing happens is probed as rarely as its device polls. */
+  private Duration getMinProbeInterval() {
+    return isRunning
+            && !context.guard().isPortable()
+            && activity.state() == State.IDLE
+            && scheduler.isIdle()
+            && context.hashedFileSweep().isIdle()
+        ? context.replica().environment.scheduler().getLoad().getPollInterval()
+        : Duration.ZERO;
   }
 
   private boolean advance() {

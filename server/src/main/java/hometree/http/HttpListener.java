@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** One listening socket with its own threads, so that one listener cannot starve another. */
 public final class HttpListener implements AutoCloseable {
 
-  private static final int MIN_THREADS = 4;
+  private static final int MIN_THREADS = 2;
   private static final int MAX_CONNECTIONS = 2048;
 
   /**

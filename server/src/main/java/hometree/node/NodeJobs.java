@@ -63,14 +63,10 @@ record NodeJobs(
   }
 
   private void startPeriodicJobs() {
-    repeatJob(
-        "releasing a replaced index",
-        Scheduler.POLL_INTERVAL,
-        new ReplacedIndexCollector(storage.replica()));
+    startPolling("releasing a replaced index", new ReplacedIndexCollector(storage.replica()));
     PresencePublisher presence = new PresencePublisher(storage.replica());
-    repeatJob(
+    startPolling(
         "publishing this device's addresses",
-        Scheduler.POLL_INTERVAL,
         () -> {
           storage.directory().restoreReserve();
           peers.pause().createMissingFile();
@@ -80,22 +76,21 @@ record NodeJobs(
           peers.devices().restoreOwnMemberRecord(storage.key().getPublicKey());
           storage.updateWarnings();
         });
-    repeatJob(
+    startPolling(
         "saving members and retirements",
-        Scheduler.POLL_INTERVAL,
         () -> {
           peers.devices().saveKnownMembers();
           peers.devices().recordMissingRetirements();
         });
-    repeatJob("closing expired invitations", Scheduler.POLL_INTERVAL, this::saveRestoreOutcome);
+    startPolling("closing expired invitations", this::saveRestoreOutcome);
     runAfterCommits(
         "publishing the time zone", new ZonePublisher(storage.replica())::publishOffsets);
     runAfterCommits(
         "converting folder edits of version 0.1.0", volumes.tree()::convertLegacyFolderEdits);
   }
 
-  private void repeatJob(String name, Duration interval, Runnable work) {
-    resources.add(scheduler.createJob(name, WorkClass.BLOCKING, work)).repeatEvery(interval);
+  private void startPolling(String name, Runnable work) {
+    resources.add(scheduler.createJob(name, WorkClass.BLOCKING, work)).startPolling();
   }
 
   /** Runs {@code work} soon after commits, once the replica is complete and accepts changes. */

@@ -3,6 +3,7 @@ package hometree.node;
 import hometree.index.RecordTable;
 import hometree.replica.Replica;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 
 /**
  * Frees the pages of an index that compaction has replaced. They are outside the heap, so they
@@ -10,12 +11,12 @@ import java.lang.ref.WeakReference;
  */
 final class ReplacedIndexCollector implements Runnable {
   /** Cursors keep the old index for a while, so the collection is repeated. */
-  private static final int RUNS_BETWEEN_COLLECTIONS = 5;
+  private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(9);
 
   private final Replica replica;
   private WeakReference<RecordTable> current;
   private WeakReference<RecordTable> replaced = new WeakReference<>(null);
-  private int runCount;
+  private long nextCollectionNanos;
 
   ReplacedIndexCollector(Replica replica) {
     this.replica = replica;
@@ -28,8 +29,9 @@ final class ReplacedIndexCollector implements Runnable {
     if (!current.refersTo(table)) {
       replaced = current;
       current = new WeakReference<>(table);
-      runCount = 0;
-    } else if (!replaced.refersTo(null) && runCount++ % RUNS_BETWEEN_COLLECTIONS == 0) {
+      nextCollectionNanos = System.nanoTime();
+    } else if (!replaced.refersTo(null) && System.nanoTime() - nextCollectionNanos >= 0) {
+      nextCollectionNanos = System.nanoTime() + COLLECTION_INTERVAL.toNanos();
       System.gc();
     }
   }

@@ -102,7 +102,7 @@ final class RollbackWitness implements AutoCloseable {
     job =
         scheduler.createJob(
             "witnessing access rights", WorkClass.BLOCKING, () -> updateFiles(false));
-    job.repeatEvery(Scheduler.POLL_INTERVAL);
+    job.startPolling();
     listener = this::handleSnapshot;
     replica.addListener(listener);
   }

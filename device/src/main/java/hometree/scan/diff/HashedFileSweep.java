@@ -35,6 +35,10 @@ public final class HashedFileSweep {
     }
   }
 
+  public boolean isIdle() {
+    return hashedFiles.isIdle() && allFiles.isIdle();
+  }
+
   /** Continues the running sweeps, or else starts the requested ones. */
   public void runStep(ScanContext context) {
     long startNanos = context.environment().getMonotonicNanos();
@@ -53,6 +57,10 @@ public final class HashedFileSweep {
 
     Cursor(Predicate<String> isSwept) {
       this.isSwept = isSwept;
+    }
+
+    boolean isIdle() {
+      return remainingRecordCount == 0 && requestedMountPoints.isEmpty();
     }
 
     void visitRecords(ScanContext context, long deadlineNanos) {

@@ -17,12 +17,15 @@ public final class ProbeSchedule {
 
   private final ScanEnvironment environment;
   private long probeNanos;
+  private long lastProbeNanos;
+  private boolean isProbeDue;
   private long retryNanos;
   private long lastProbeMillis;
 
   public ProbeSchedule(ScanEnvironment environment) {
     this.environment = environment;
     probeNanos = environment.getMonotonicNanos();
+    lastProbeNanos = probeNanos;
     retryNanos = probeNanos + RETRY_INTERVAL.toNanos();
     lastProbeMillis = environment.getWallClockMillis();
   }
@@ -36,11 +39,18 @@ public final class ProbeSchedule {
     return Duration.ofNanos(probeNanos - environment.getMonotonicNanos());
   }
 
-  public boolean takeDueProbe() {
-    if (environment.getMonotonicNanos() - probeNanos < 0) {
+  /** A probe stays due until the last one is {@code minInterval} old. */
+  public boolean takeDueProbe(Duration minInterval) {
+    long nowNanos = environment.getMonotonicNanos();
+    if (nowNanos - probeNanos >= 0) {
+      isProbeDue = true;
+      postponeProbe(/* isRecovering= */ false);
+    }
+    if (!isProbeDue || nowNanos - lastProbeNanos < minInterval.toNanos()) {
       return false;
     }
-    postponeProbe(/* isRecovering= */ false);
+    isProbeDue = false;
+    lastProbeNanos = nowNanos;
     return true;
   }
 

@@ -109,7 +109,7 @@ public final class LanAccess implements AutoCloseable {
     }
     tryReopenListener();
     node.getRouteSettings().getPortMapping().setPhonePortSupplier(this::getListeningPort);
-    updateJob.repeatEvery(Scheduler.POLL_INTERVAL);
+    updateJob.startPolling();
   }
 
   /**

@@ -1,0 +1,39 @@
+# An idle device
+
+**Problem.** An idle device took 66 threads, 190 MB of anonymous memory and 0.5 to 0.7% of a core. T11 allows 0.2%, and 500 such devices did not fit on one machine.
+
+**Method.** `experiments/device-cost/idle.py`: a household with default settings, discovery and 200 files each, 70 to 130 s after its last change, on 26 cores at a load of 50 to 100.
+CPU time and wake-ups are the kernel's counts for each thread.
+
+## Where it went
+
+| Origin, on `55c1859c` with 8 devices | Threads | % of a core | Wake-ups per second |
+|---|---|---|---|
+| Blocking pool: 7 link readers, the TCP, UDP, netlink and inotify loops, and idle workers | 19 | 0.236 | 7.4 |
+| JIT compilers | 2 | 0.098 | 5.6 |
+| Timer | 1 | 0.086 | 6.6 |
+| Apply and maintenance | 2 | 0.042 | 1.7 |
+| The JVM's housekeeping | 12 | 0.022 | 5.6 |
+| G1, almost all parked | 13.5 | 0.000 | 0 |
+| JmDNS; Jetty; RocksDB; cleaners and the JDK's delay scheduler | 4; 5; 3; 4 | 0.004 | 0.4 |
+
+We expected JmDNS, the readers and the collector's threads to matter. They are parked, and cost only process IDs. A profile had no peak either: a fifth was the volume's probe, a quarter the compilers, and the rest six polling jobs
+and their wake-ups. Code that runs every 2 s is interpreted and out of every cache, so one round of polls took about 6 ms, and each compilation that its counters trigger adds to that. The cost follows the number of rounds.
+
+Of the memory, 57 MB were the AOT cache: the JVM maps it at a random address and rewrites its pointers.
+
+## Changes
+
+| Change | Gain | Cost |
+|---|---|---|
+| The poll interval is a quarter of the time since the last request or commit, from 2 to 10 s. One timer starts the jobs 20 ms apart, so one thread runs them all | Blocking pool 0.24 to 0.04%, compilers 0.09 to 0.06%, timer 0.09 to 0.065% | An idle device notices a mount, or without netlink a new address, up to 8 s later |
+| `ArchiveRelocationMode=0` for every device; only small ones had it | 57 MB become shared and evictable | The cache's address is predictable, as it was by default up to JDK 19 |
+| Monitor deflation and the service thread's clean-up every 10 s | 5 wake-ups a second, 0.018% | None seen |
+| Idle workers end after 15 s instead of 60 s | Fewer threads after a burst | A thread is created more often |
+
+| Rejected | Why |
+|---|---|
+| `ParallelGCThreads=4` | Five fewer threads and no CPU time. It would oversubscribe two cores, and the JVM has no option for a maximum |
+| `G1HeapRegionSize=2m`; `-Xms32m` | 144 to 151 MB either way |
+| Link readers on virtual threads | Not built. A parked reader costs no CPU time, and the JDK's pollers and carriers would replace the readers of a household of six one for one |
+| Advancing a volume's "last seen" time without a probe | It bounds when a file was deleted, and would be false after an unnoticed swap of the root |
