@@ -9,6 +9,7 @@ import hometree.runtime.LoadSignal;
 import hometree.store.log.Manifest;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -233,8 +234,10 @@ public final class Compactor {
     runJob(
         "verifying the store",
         () -> {
+          OptionalLong batchCount = OptionalLong.empty();
           try {
-            if (!replica.storage.verifyStore()) {
+            batchCount = replica.storage.verifyStore(replica::getSnapshot);
+            if (batchCount.isEmpty()) {
               requestCheckpoint();
             }
           } catch (HometreeException e) {
@@ -243,7 +246,11 @@ public final class Compactor {
               replica.requestReopen();
             }
           }
-          return () -> verifyStoreAtMillis = Long.MAX_VALUE;
+          long storedBatchCount = batchCount.orElse(0);
+          return () -> {
+            verifyStoreAtMillis = Long.MAX_VALUE;
+            batchesSinceCheckpoint = Math.max(batchesSinceCheckpoint, storedBatchCount);
+          };
         });
   }
 

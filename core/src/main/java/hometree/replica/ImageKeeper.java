@@ -1,6 +1,5 @@
 package hometree.replica;
 
-import hometree.codec.MalformedDataException;
 import hometree.index.ImageStore;
 import hometree.index.IndexImage;
 import hometree.index.IndexWriter;
@@ -21,7 +20,10 @@ import org.slf4j.LoggerFactory;
  * Without an {@link ImageStore} nothing is stored. Thread-safe.
  */
 final class ImageKeeper {
-  /** The index that an image and the log's tail yield, and the batches beyond the checkpoints. */
+  /**
+   * The index that an image and the log's tail yield, and the batches that were read for it beyond
+   * the checkpoints.
+   */
   record Restored(IndexWriter index, long batchCount) {}
 
   /** The snapshot that was last loaded or written, or whose write last failed. */
@@ -61,17 +63,18 @@ final class ImageKeeper {
   }
 
   /**
-   * Returns the index of the whole store, or deletes an unusable image and returns null. {@code
-   * readsChunks} is that of {@link IndexLoader#scanStore}.
+   * Returns the index of the whole store, or deletes an unusable image and returns null. Unless
+   * {@code scansStore}, it reads only what the image lacks, and the caller must run {@link
+   * IndexLoader#scanStore} later.
    */
-  @Nullable Restored restoreIndex(boolean readsChunks) {
+  @Nullable Restored restoreIndex(boolean scansStore) {
     if (store == null) {
       return null;
     }
     try {
       IndexWriter index = IndexImage.readImage(store);
       if (index != null) {
-        return replayLog(index, loader.scanStore(readsChunks));
+        return replayLog(index, scansStore);
       }
     } catch (RuntimeException | InternalError e) {
       // The error is SIGBUS: a mapped page is unreadable.
@@ -156,18 +159,17 @@ final class ImageKeeper {
     }
   }
 
-  private Restored replayLog(IndexWriter index, IndexLoader.StoreScan scan) {
+  private Restored replayLog(IndexWriter index, boolean scansStore) {
     ReplicaSnapshot image = index.createSnapshot();
-    if (!scan.positions().covers(image.getVector())) {
-      throw new MalformedDataException("the image holds changes that the store lacks");
-    }
-    loader.loadIntact(index);
-    if (!index.covers(scan.positions().getVector())) {
-      throw new MalformedDataException("the log does not continue the image");
+    // A store that is older than the image lacks one of its last changes.
+    boolean isScanNeeded = scansStore || !loader.hasLastChanges(image.getVector());
+    long batchCount = loader.loadIntact(index);
+    if (isScanNeeded) {
+      batchCount = loader.scanStore(index.createSnapshot());
     }
     index.createSnapshot().getHousehold();
     image.getTable().getVerifier().requireIntact();
     position = Position.of(image);
-    return new Restored(index, scan.batchCount());
+    return new Restored(index, batchCount);
   }
 }

@@ -9,6 +9,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.RecordState;
 import hometree.model.StreamHeader;
+import hometree.model.VersionVector;
 import hometree.store.log.Batch;
 import hometree.store.log.ChangeLog;
 import hometree.store.log.CheckpointStore;
@@ -40,11 +41,6 @@ public final class IndexLoader {
 
   /** {@code orphaned} cannot be applied, because something before each of them is missing. */
   record Result(long appliedBatchCount, BatchQueue orphaned) {}
-
-  /**
-   * What an intact store holds: a snapshot without rows, and the batches beyond the checkpoints.
-   */
-  record StoreScan(ReplicaSnapshot positions, long batchCount) {}
 
   private final ChangeLog log;
   private final CheckpointStore checkpoints;
@@ -91,56 +87,78 @@ public final class IndexLoader {
       BiConsumer<Id, MalformedDataException> damageHandler) {
     return load(
         index,
+        log::forEachEntry,
         isIncluded,
         damageHandler,
         installation -> merge(index, installation),
         batches -> applyBatches(index, batches));
   }
 
-  /** Applies every stored change that {@code index} lacks, and throws if any is damaged. */
-  void loadIntact(IndexWriter index) {
+  /**
+   * Applies every stored change that {@code index} lacks, without reading the batches that it has.
+   *
+   * @return the number of batches applied
+   * @throws MalformedDataException if one of those changes is damaged or cannot be applied
+   */
+  long loadIntact(IndexWriter index) {
     // If the log continues the index, it has fewer revisions than the chunks that they are in.
-    load(
-        index,
-        _ -> true,
-        IndexLoader::rethrowDamage,
-        _ -> {},
-        batches -> applyBatches(index, batches));
-    if (checkpoints.getCommitted().stream()
+    Result result =
+        load(
+            index,
+            action -> log.forEachEntryAfter(index::getSequence, action),
+            _ -> true,
+            IndexLoader::rethrowDamage,
+            _ -> {},
+            batches -> applyBatches(index, batches));
+    if (!checkpoints.getCommitted().stream()
         .allMatch(item -> index.covers(item.getLastManifest().vector()))) {
-      return;
+      result = load(index, _ -> true, IndexLoader::rethrowDamage);
     }
-    load(index, _ -> true, IndexLoader::rethrowDamage);
+    if (!result.orphaned.isEmpty()) {
+      throw new MalformedDataException("the log has a gap");
+    }
+    return result.appliedBatchCount;
   }
 
   /**
-   * Verifies the checksum of everything that loading an empty index would read, without decoding.
-   *
-   * @param readsChunks false to take the chunks of checkpoints as intact
-   * @throws MalformedDataException if that load would leave out a stored change
+   * Returns whether the last change of each stream of {@code vector} is stored. It reads no other.
    */
-  StoreScan scanStore(boolean readsChunks) {
+  boolean hasLastChanges(VersionVector vector) {
+    List<Installation> installations = checkpoints.getCommitted();
+    return vector.getEntries().stream()
+        .allMatch(last ->
+            installations.stream().anyMatch(item -> item.getLastManifest().vector().covers(last))
+                || log.hasEntry(last));
+  }
+
+  /**
+   * Verifies the checksum of everything that loading {@code snapshot} would read, without decoding.
+   *
+   * @return the number of its batches beyond the checkpoints
+   * @throws MalformedDataException if that load would leave out a change
+   */
+  long scanStore(ReplicaSnapshot snapshot) {
     IndexWriter positions = new IndexWriter(PageAllocator.HEAP);
     Result result =
         load(
             positions,
-            _ -> true,
+            log::forEachEntry,
+            snapshot::covers,
             IndexLoader::rethrowDamage,
             installation -> {
-              if (readsChunks) {
-                verifyChunks(installation);
-              }
+              verifyChunks(installation);
               skipInstallation(positions, installation);
             },
             batches -> batches.forEach(batch -> skipBatch(positions, batch)));
-    if (!result.orphaned.isEmpty()) {
-      throw new MalformedDataException("the log has a gap");
+    if (!positions.covers(snapshot.getVector())) {
+      throw new MalformedDataException("the index holds changes that the store lacks");
     }
-    return new StoreScan(positions.createSnapshot(), result.appliedBatchCount);
+    return result.appliedBatchCount;
   }
 
   private Result load(
       IndexWriter index,
+      Consumer<BiConsumer<Id, byte[]>> logEntries,
       Predicate<Id> isIncluded,
       BiConsumer<Id, MalformedDataException> damageHandler,
       Consumer<Installation> merger,
@@ -153,7 +171,7 @@ public final class IndexLoader {
         Comparator.comparingLong(item -> -item.getLastManifest().vector().countChanges()));
     mergeApplicable(index, installations, merger);
     BatchQueue queue = new BatchQueue();
-    log.forEachEntry((last, bytes) -> {
+    logEntries.accept((last, bytes) -> {
       try {
         if (!index.covers(last) && isIncluded.test(last)) {
           Batch batch = new Batch(bytes);
@@ -279,7 +297,7 @@ public final class IndexLoader {
   }
 
   /** Throws {@link MalformedDataException} if a chunk is missing or fails its checksum. */
-  void verifyChunks(Installation installation) {
+  private void verifyChunks(Installation installation) {
     for (Installation.Stage stage : installation.stages()) {
       long checkpointId = stage.manifest().checkpointId();
       stage.storedChunks().stream()

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -130,20 +131,20 @@ public final class ReplicaStorage {
   }
 
   /**
-   * Makes the checks that a start with a large store leaves out, and returns whether every chunk is
-   * intact.
+   * Makes the checks that a start with a large store leaves out.
    *
+   * @return the number of batches beyond the checkpoints, or empty if a batch or chunk is damaged
    * @throws HometreeException with {@code DAMAGED_DATA} if both copies of the store are damaged
    */
-  boolean verifyStore() {
+  OptionalLong verifyStore(Supplier<ReplicaSnapshot> snapshots) {
     store.verifyChecksums();
     synchronized (this) {
       try {
-        checkpoints.getCommitted().forEach(loader::verifyChunks);
-        return true;
+        return OptionalLong.of(loader.scanStore(snapshots.get()));
       } catch (MalformedDataException e) {
-        LOG.error("a checkpoint is damaged, and is replaced from the index: {}", e.getMessage());
-        return false;
+        LOG.error(
+            "stored records are damaged, and are replaced from the index: {}", e.getMessage());
+        return OptionalLong.empty();
       }
     }
   }

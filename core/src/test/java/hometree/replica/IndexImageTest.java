@@ -23,6 +23,7 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MemoryKeyValueStore;
+import hometree.store.log.ChangeLog;
 import hometree.tree.TreeFixture;
 import hometree.tree.column.Names;
 import hometree.tree.column.ReferenceOrder;
@@ -47,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts from real image files, with small and large pages. */
@@ -305,14 +307,91 @@ class IndexImageTest {
   }
 
   @Test
-  void ignoresAnImageThatIsAheadOfARestoredStore() {
+  void aLargeStoreIsReadBeyondTheImageAtStartAndWholeLater() {
+    restartReplica();
+    for (int count = 0; count < 10; count++) {
+      writeDirectory();
+    }
+    writeImage();
+    List<Mutation> batches = readEntries(KeySpace.LOG.startKey().toByteArray());
+    writeDirectory();
+    LargeStore large = new LargeStore(store, new AtomicInteger());
+    store = large;
+
+    assertRestartKeepsRecords();
+
+    assertThat(large.visitedBatchCount().get()).isLessThan(batches.size() / 5);
+    assertThat(replica.storage.verifyStore(replica::getSnapshot))
+        .hasValue(readEntries(KeySpace.LOG.startKey().toByteArray()).size());
+    for (byte[] value : new byte[][] {new byte[100], null}) {
+      store.putDurably(batches.get(batches.size() / 2).key(), value);
+      assertRestartKeepsRecords();
+      assertThat(replica.storage.verifyStore(replica::getSnapshot)).isEmpty();
+    }
+  }
+
+  @Test
+  void aGapBeyondTheImageOfALargeStoreIsFoundAtStart() {
+    restartReplica();
+    writeDirectory();
+    Id last = replica.getSnapshot().getVector().getEntries().getFirst();
+    writeDirectory();
+    store.write(List.of(ChangeLog.createDeletion(last)), true);
+    store = new LargeStore(store, new AtomicInteger());
+
+    restartReplica();
+
+    assertThat(replica.storage.wasDamagedAtStart()).isTrue();
+  }
+
+  /** Leaves its verification to the caller, as a store of over 16 MB does. */
+  private record LargeStore(KeyValueStore store, AtomicInteger visitedBatchCount)
+      implements KeyValueStore {
+    @Override
+    public byte[] get(byte[] key) {
+      return store.get(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, byte[] startKey, Visitor visitor) {
+      store.scan(
+          prefix,
+          startKey,
+          (key, value) -> {
+            if (KeyValueStore.hasPrefix(key, KeySpace.LOG.startKey().toByteArray())) {
+              visitedBatchCount.incrementAndGet();
+            }
+            return visitor.visit(key, value);
+          });
+    }
+
+    @Override
+    public void write(List<Mutation> mutations, boolean sync) {
+      store.write(mutations, sync);
+    }
+
+    @Override
+    public boolean hasUnverifiedFiles() {
+      return true;
+    }
+
+    @Override
+    public void reclaimSpace() {}
+
+    @Override
+    public void close() {}
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresAnImageThatIsAheadOfARestoredStore(boolean isLarge) {
     restartReplica();
     List<String> backupRows = describeRows();
     KeyValueStore backup = new MemoryKeyValueStore();
     backup.write(readEntries(new byte[0]), true);
     writeDirectory();
     writeImage();
-    store = backup;
+    store = isLarge ? new LargeStore(backup, new AtomicInteger()) : backup;
 
     restartReplica();
 

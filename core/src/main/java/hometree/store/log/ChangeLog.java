@@ -6,9 +6,13 @@ import hometree.model.Id;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /**
@@ -88,10 +92,40 @@ public final class ChangeLog {
     store.scan(
         KeySpace.LOG.startKey().toByteArray(),
         (key, value) -> {
-          ByteReader reader = new ByteReader(key, 1, key.length);
-          action.accept(new Id(reader.readLong(), reader.readInt()), value);
+          action.accept(decodeKey(key), value);
           return true;
         });
+  }
+
+  /**
+   * As {@link #forEachEntry}, but seeks past the batches up to {@code heldSequence} of their
+   * stream.
+   */
+  public void forEachEntryAfter(LongUnaryOperator heldSequence, BiConsumer<Id, byte[]> action) {
+    byte[] prefix = KeySpace.LOG.startKey().toByteArray();
+    Deque<byte[]> startKeys = new ArrayDeque<>(List.of(prefix));
+    while (!startKeys.isEmpty()) {
+      store.scan(
+          prefix,
+          startKeys.remove(),
+          (key, value) -> {
+            Id last = decodeKey(key);
+            long sequence = heldSequence.applyAsLong(last.stream());
+            if (last.sequence() <= sequence) {
+              // The longer key is the least one that follows.
+              byte[] heldKey = createKey(new Id(last.stream(), sequence));
+              startKeys.add(Arrays.copyOf(heldKey, heldKey.length + 1));
+              return false;
+            }
+            action.accept(last, value);
+            return true;
+          });
+    }
+  }
+
+  /** Returns whether a batch, intact or not, ends with {@code lastChange}. */
+  public boolean hasEntry(Id lastChange) {
+    return store.get(createKey(lastChange)) != null;
   }
 
   /**
@@ -99,6 +133,11 @@ public final class ChangeLog {
    */
   public Batch createReference(Batch batch) {
     return batch.createReference(store, createKey(batch.getLast()));
+  }
+
+  private static Id decodeKey(byte[] key) {
+    ByteReader reader = new ByteReader(key, 1, key.length);
+    return new Id(reader.readLong(), reader.readInt());
   }
 
   private static byte[] createKey(Id id) {
