@@ -96,8 +96,7 @@ public final class BaselineTable {
 
   /** Replaces the content with the stored pages. */
   public synchronized void load() {
-    slotsById.clear();
-    slotsByIdentity.clear();
+
     List.of(usedSlots, allocatedSlots, captureDateQueue, expiringSlots).forEach(BitSet::clear);
     firstFreeSlot = 0;
     expiringCount.set(0);
@@ -110,9 +109,11 @@ public final class BaselineTable {
           decodePage(page, new ByteReader(value));
           return true;
         });
+    slotsById.replaceSlots(usedSlots, slot -> hashId(getId(slot)), Integer.MAX_VALUE);
+    slotsByIdentity.replaceSlots(
+        usedSlots, slot -> hashIdentity(identities.get(slot)), MAX_IDENTITY_MATCHES);
     dirtyPages.clear();
     changedSlots.clear();
-    clearWatchedFlags();
     List.copyOf(writtenIds).forEach(this::markWritten);
   }
 
@@ -390,9 +391,16 @@ public final class BaselineTable {
         int slotFlags = (header & FLAG_MASK) | (generation << Baseline.GENERATION_SHIFT);
         sequence += reader.readSignedVarint();
         allocatedSlots.set(slot);
-        setBaseline(
-            slot, new Baseline(reader.readLong(), reader.readLong(), reader.readInt(), slotFlags));
-        assignSlot(slot, new Id(stream, sequence));
+        usedSlots.set(slot);
+        usedCount.incrementAndGet();
+        streams.set(slot, stream);
+        sequences.set(slot, (int) sequence);
+        identities.set(slot, reader.readLong());
+        changeStamps.set(slot, reader.readLong());
+        revisionHashes.set(slot, reader.readInt());
+        // Writes may have gone unnotified since the page was stored.
+        flags.set(slot, slotFlags & ~Baseline.WATCHED);
+        setQueued(slot, (slotFlags & Baseline.NEEDS_CAPTURE_DATE) != 0);
       }
     }
   }

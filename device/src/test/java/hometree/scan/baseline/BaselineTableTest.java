@@ -45,6 +45,8 @@ class BaselineTableTest {
     table.takeCaptureDateRequests(1000);
     assertThat(readCounts()).containsExactly(ENTRY_COUNT, ENTRY_COUNT / 10 - 1000);
     table.load();
+    assertThat(table.find(new Id(2, 777))).isEqualTo(new Baseline(777, 0, 0, 0));
+    assertThat(table.findByIdentity(ENTRY_COUNT)).containsExactly(new Id(2, ENTRY_COUNT));
     assertThat(readCounts()).containsExactly(ENTRY_COUNT, ENTRY_COUNT / 10);
 
     table.expire(id -> id.sequence() > 100);
