@@ -293,6 +293,11 @@ public final class RecordTable {
     sizes.getAll(rows, count, target);
   }
 
+  /** As {@link #readSizes}, for {@link #getParentRecord}. */
+  public void readParentRecords(int[] rows, int count, long[] target) {
+    parentRecords.getAll(rows, count, target);
+  }
+
   /** As {@link #readSizes}, for {@link #getModifiedMillis}. */
   public void readModifiedMillis(int[] rows, int count, long[] target) {
     modifiedTimes.getAll(rows, count, target);
@@ -394,6 +399,11 @@ public final class RecordTable {
   /** Returns the field of a property, or the empty string for an entity. */
   public String getField(int record) {
     return catalog.getField(record);
+  }
+
+  /** Returns whether the table has ever held a property with the name {@code field}. */
+  public boolean hasField(String field) {
+    return catalog.fields.findIndex(field) != NONE;
   }
 
   /** Returns every distinct field name that the table has ever held, in the order of arrival. */

@@ -93,7 +93,9 @@ public final class ExcludedContentEvictor implements AutoCloseable {
             : new Search(new WeakReference<>(snapshot.getTable()), 0, 0);
     int rowCount = snapshot.getRowCount();
     boolean isFound =
-        IntStream.range(previous.rowCount, rowCount).anyMatch(row -> isExclusion(snapshot, row));
+        snapshot.getTable().hasField(Fields.EXCLUDED)
+            && IntStream.range(previous.rowCount, rowCount)
+                .anyMatch(row -> isExclusion(snapshot, row));
     search = new Search(previous.table, rowCount, isFound ? rowCount : previous.withdrawnRowCount);
     if (isFound) {
       isSweepDue = true;
