@@ -7,7 +7,6 @@ import hometree.index.RecordTable;
 import hometree.tree.order.Bitmaps;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -44,24 +43,22 @@ record GroupBaseline(
     RecordTable table = target.snapshot.getTable();
     ByteReader header = new ByteReader(state.header().get());
     RoaringBitmap renamedRows = Bitmaps.decodeBitmap(header.readBytes());
-    RoaringBitmap containers = Bitmaps.decodeBitmap(header.readBytes());
+    int recordCount = header.readCount(Integer.MAX_VALUE);
     return new GroupBaseline(
         state.rowCount(),
         renamedRows,
         new RowMap(new RowLog(table, state.prefixes().get(0))),
         new RowMap(new RowLog(table, state.prefixes().get(1))),
-        Arrays.equals(header.readBytes(), target.hashHolders(containers)));
+        Arrays.equals(header.readBytes(), target.hashHolders(recordCount))
+            && VolumeMoves.areAbsent(target.snapshot, state.rowCount()));
   }
 
   private static byte[] encodeHeader(GroupingContext context) {
-    RoaringBitmap containers = new RoaringBitmap();
-    IntStream.range(0, context.snapshot.getRecordCount())
-        .filter(context.snapshot.getTable()::hasChildRows)
-        .forEach(containers::add);
+    int recordCount = context.snapshot.getRecordCount();
     return new ByteWriter()
         .writeBytes(Bitmaps.encodeBitmap(context.renamedRows))
-        .writeBytes(Bitmaps.encodeBitmap(containers))
-        .writeBytes(context.hashHolders(containers))
+        .writeVarint(recordCount)
+        .writeBytes(context.hashHolders(recordCount))
         .toByteArray();
   }
 }

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,16 +151,15 @@ public final class GroupingContext {
     return Objects.requireNonNull(holdersByVolume.get(volumeRecord));
   }
 
-  /** Returns a digest of the holders of {@code containers} that is equal in another process. */
-  byte[] hashHolders(RoaringBitmap containers) {
+  /**
+   * Returns a digest, equal in another process, of the holders of the volumes below {@code
+   * recordCount}.
+   */
+  byte[] hashHolders(int recordCount) {
     ByteWriter writer = new ByteWriter();
-    IntOpenHashSet visitedVolumes = new IntOpenHashSet();
-    for (int volume : findVolumes.apply(containers.toArray())) {
-      writer.writeInt(volume);
-      if (visitedVolumes.add(volume)) {
-        writer.writeString(String.valueOf(holdersByVolume.get(volume)));
-      }
-    }
+    new TreeMap<>(holdersByVolume)
+        .headMap(recordCount)
+        .forEach((volume, holder) -> writer.writeInt(volume).writeString(holder.toString()));
     return Sha256.computeDigest(writer.toByteArray());
   }
 
