@@ -20,6 +20,9 @@ public final class Page {
   private final ByteBuffer buffer;
   private int appendedLength;
 
+  /** Whether every byte is final. The checksums may then be read without the lock. */
+  private volatile boolean isComplete;
+
   // Confined to the thread that reads or writes an image.
   boolean isStored;
   boolean isSynced;
@@ -58,6 +61,9 @@ public final class Page {
       blockChecksums[appendedLength / BLOCK_BYTES] = (int) lastBlockChecksum.getValue();
       appendedLength += byteCount;
     }
+    if (appendedLength == buffer.capacity()) {
+      isComplete = true;
+    }
   }
 
   /**
@@ -93,9 +99,15 @@ public final class Page {
     int start = blockIndex * BLOCK_BYTES;
     int byteCount;
     int expectedChecksum;
-    synchronized (this) {
-      byteCount = Math.clamp(appendedLength - start, 0, BLOCK_BYTES);
+    if (isComplete) {
+      // Without the lock's fence, this cache miss overlaps with those of the block.
+      byteCount = Math.min(buffer.capacity() - start, BLOCK_BYTES);
       expectedChecksum = blockChecksums[blockIndex];
+    } else {
+      synchronized (this) {
+        byteCount = Math.clamp(appendedLength - start, 0, BLOCK_BYTES);
+        expectedChecksum = blockChecksums[blockIndex];
+      }
     }
     if (blockIndex == 0 && file != null) {
       file.prefetchPage(this);

@@ -22,6 +22,8 @@ public final class SegmentColumn {
   /** Bounds the encoded segments on the heap. */
   private static final int MAX_PENDING_SEGMENTS = 8;
 
+  private static final int MAX_PENDING_ROWS = 1 << 19;
+
   private final DerivedColumns columns;
   private final LongColumn lengths;
   private final LongColumn words;
@@ -33,8 +35,14 @@ public final class SegmentColumn {
 
   /** Opens the stored column {@code name}, or an empty one if that has another {@code version}. */
   public SegmentColumn(RecordTable table, String name, byte[] version, Encoder encoder) {
+    this(table, name, version, table.getSegmentShift(), encoder);
+  }
+
+  /** As the other constructor, for segments of {@code 1 << segmentShift} rows. */
+  public SegmentColumn(
+      RecordTable table, String name, byte[] version, int segmentShift, Encoder encoder) {
     this.encoder = encoder;
-    segmentShift = table.getSegmentShift();
+    this.segmentShift = segmentShift;
 
     columns = table.getDerivedColumns().openSet(name, version, 1 << segmentShift);
     lengths = columns.openLongColumn(1);
@@ -63,11 +71,17 @@ public final class SegmentColumn {
     return words.get(starts[segment] + index);
   }
 
+  /** Reads {@code count} words of {@code segment} from {@code index} into {@code target}. */
+  public void readWords(int segment, int index, int count, long[] target) {
+    words.readRange(starts[segment] + index, count, target);
+  }
+
   /** Seals the first {@code segmentCount} segments, with the help of {@code executor}. */
   public synchronized void sealSegments(int segmentCount, Executor executor) {
     while (getSealedCount() < segmentCount) {
       int firstSegment = getSealedCount();
-      long[][] encoded = new long[Math.min(MAX_PENDING_SEGMENTS, segmentCount - firstSegment)][];
+      int maxCount = Math.clamp(MAX_PENDING_ROWS >>> segmentShift, 1, MAX_PENDING_SEGMENTS);
+      long[][] encoded = new long[Math.min(maxCount, segmentCount - firstSegment)][];
       ParallelBlocks.processRange(
           executor,
           firstSegment,

@@ -2,8 +2,11 @@ package hometree.tree.copies;
 
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.runtime.ResourceBudget;
 import hometree.tree.column.RowColumns;
+import hometree.tree.order.RowOrder;
 import hometree.tree.order.RowSelection;
+import hometree.tree.order.Segments;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,6 +15,7 @@ import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
@@ -21,8 +25,16 @@ import org.roaringbitmap.RoaringBitmapWriter;
  * either their kind or their mtime with another file.
  */
 public final class CopyCandidates {
-  /** Bounds the array of one sort to about 8 MB. */
-  private static final int ROWS_PER_PARTITION = 1_000_000;
+  /** Bounds the array of one sort to 3% of the heap. Each partition reads all rows. */
+  private static final long ROWS_PER_PARTITION = ResourceBudget.PROCESS.getHeapBytes() / 256;
+
+  /** More changed files have an mtime in the range of nearly every segment. */
+  private static final int MAX_SEARCHED_FILES = 65_536;
+
+  /** Reads an attribute of the first {@code count} of {@code rows}. Thread-safe. */
+  private interface AttributeReader {
+    void readValues(int[] rows, int count, long[] values);
+  }
 
   /** With two bits set per file, a filter passes 1 to 5% of the files of other sizes. */
   private static final int FILTER_BITS_PER_FILE = 16;
@@ -91,8 +103,7 @@ public final class CopyCandidates {
   /** Returns those of {@code rows} that have the size and mtime of another, as hard links do. */
   public RoaringBitmap selectPossibleLinks(RoaringBitmap rows) {
     BitSet matched = new BitSet();
-    markEqualFiles(
-        rows, row -> table.getSize(row) == 0 ? NO_VALUE : table.getModifiedMillis(row), matched);
+    markEqualFiles(rows, table::readModifiedMillis, matched);
     return BitSetUtil.bitmapOf(matched);
   }
 
@@ -100,14 +111,20 @@ public final class CopyCandidates {
    * Returns the live files that have the size and mtime of one of {@code rows}, and a few others.
    * Files with equal sizes and mtimes have equal results.
    */
-  public RoaringBitmap selectPossibleTwins(RoaringBitmap rows) {
+  public RoaringBitmap selectPossibleTwins(RoaringBitmap rows, Segments segments) {
     if (rows.isEmpty()) {
       return new RoaringBitmap();
     }
-    return scanFiles(createKeyFilter(rows, table::getSize), createTwinFilter(rows));
+    Supplier<IntPredicate> wordTests = () -> _ -> true;
+    if (!rows.cardinalityExceeds(MAX_SEARCHED_FILES)) {
+      long[] times =
+          rows.stream().mapToLong(table::getModifiedMillis).sorted().distinct().toArray();
+      wordTests = () -> segments.createKeyFilter(RowOrder.MODIFIED, times)::passesWord;
+    }
+    return scanFiles(wordTests, createKeyFilter(rows, table::getSize), createTwinFilter(rows));
   }
 
-  /** As {@link #selectPossibleTwins(RoaringBitmap)}, among {@code candidates}. */
+  /** As {@link #selectPossibleTwins(RoaringBitmap, Segments)}, among {@code candidates}. */
   public RoaringBitmap selectPossibleTwins(RoaringBitmap rows, RoaringBitmap candidates) {
     return rows.isEmpty()
         ? new RoaringBitmap()
@@ -121,8 +138,9 @@ public final class CopyCandidates {
     return row -> hasKey.test(getKey.applyAsLong(row));
   }
 
-  /** Returns the live, nonempty files that pass both tests, which run in parallel. */
-  private RoaringBitmap scanFiles(LongPredicate sizeTest, IntPredicate rowTest) {
+  /** Returns the live, nonempty files that pass all tests, which run in parallel. */
+  private RoaringBitmap scanFiles(
+      Supplier<IntPredicate> wordTests, LongPredicate sizeTest, IntPredicate rowTest) {
     return RowSelection.collectWords(
         0,
         snapshot.getRowCount(),
@@ -130,7 +148,11 @@ public final class CopyCandidates {
         () -> {
           int[] rows = new int[Long.SIZE];
           long[] sizes = new long[Long.SIZE];
+          IntPredicate wordTest = wordTests.get();
           return wordIndex -> {
+            if (!wordTest.test(wordIndex)) {
+              return 0;
+            }
             int count = 0;
             for (long rest = snapshot.getLiveWord(wordIndex) & columns.getFileWord(wordIndex);
                 rest != 0;
@@ -156,7 +178,13 @@ public final class CopyCandidates {
       if (!unmatched.isEmpty()) {
         BitSet matched = new BitSet();
         markEqualFiles(
-            scanFiles(createKeyFilter(unmatched, table::getSize), _ -> true), attribute, matched);
+            scanFiles(() -> _ -> true, createKeyFilter(unmatched, table::getSize), _ -> true),
+            (batch, count, values) -> {
+              for (int index = 0; index < count; index++) {
+                values[index] = attribute.applyAsLong(batch[index]);
+              }
+            },
+            matched);
         unmatched.andNot(BitSetUtil.bitmapOf(matched));
       }
     }
@@ -202,20 +230,17 @@ public final class CopyCandidates {
     };
   }
 
-  /** Marks those of {@code rows} that equal another in size and {@code attribute}. */
-  private void markEqualFiles(RoaringBitmap rows, IntToLongFunction attribute, BitSet matched) {
-    int partitionCount = Math.ceilDiv(rows.getCardinality(), ROWS_PER_PARTITION);
-    LongArrayList keys = new LongArrayList();
-    for (int index = 0; index < partitionCount; index++) {
-      int partition = index;
+  /**
+   * Marks those of {@code rows} that are not empty, and equal another in size and {@code
+   * attribute}.
+   */
+  private void markEqualFiles(RoaringBitmap rows, AttributeReader attribute, BitSet matched) {
+    int partitionCount = (int) Math.ceilDiv(rows.getLongCardinality(), ROWS_PER_PARTITION);
+    LongArrayList keys =
+        new LongArrayList(rows.getCardinality() / Math.max(1, partitionCount) / 16 * 17);
+    for (int partition = 0; partition < partitionCount; partition++) {
       keys.clear();
-      rows.forEach((int row) -> {
-        long value = attribute.applyAsLong(row);
-        long hash = HashCommon.murmurHash3(HashCommon.murmurHash3(table.getSize(row)) + value);
-        if (value != NO_VALUE && ((int) hash & Integer.MAX_VALUE) % partitionCount == partition) {
-          keys.add((hash & ~(long) Integer.MAX_VALUE) | row);
-        }
-      });
+      collectKeys(rows, attribute, partition, partitionCount, keys);
       long[] sorted = keys.elements();
       Arrays.sort(sorted, 0, keys.size());
       IntArrayList run = new IntArrayList();
@@ -229,24 +254,64 @@ public final class CopyCandidates {
     }
   }
 
+  /** Adds a 33-bit hash above the row of each of {@code rows} in one partition, in no order. */
+  private void collectKeys(
+      RoaringBitmap rows,
+      AttributeReader attribute,
+      int partition,
+      int partitionCount,
+      LongArrayList target) {
+    var _ =
+        RowSelection.selectRows(
+            rows,
+            columns.getExecutor(),
+            () -> {
+              long[] sizes = new long[RowSelection.BATCH_ROWS];
+              long[] values = new long[RowSelection.BATCH_ROWS];
+              long[] keys = new long[RowSelection.BATCH_ROWS];
+              return (batch, length) -> {
+                table.readSizes(batch, length, sizes);
+                attribute.readValues(batch, length, values);
+                int count = 0;
+                for (int index = 0; index < length; index++) {
+                  long hash = HashCommon.murmurHash3(HashCommon.mix(sizes[index]) + values[index]);
+                  if (sizes[index] > 0
+                      && values[index] != NO_VALUE
+                      && ((hash & Integer.MAX_VALUE) * partitionCount) >>> 31 == partition) {
+                    keys[count++] = (hash & ~(long) Integer.MAX_VALUE) | batch[index];
+                  }
+                }
+                synchronized (target) {
+                  target.addElements(target.size(), keys, 0, count);
+                }
+                return 0;
+              };
+            });
+  }
+
   /** Marks the equal files in {@code run}, whose 33-bit hashes are equal, and empties it. */
-  private void drainRun(IntArrayList run, IntToLongFunction attribute, BitSet matched) {
-    while (run.size() > 1) {
-      int pivot = run.popInt();
-      long size = table.getSize(pivot);
-      long value = attribute.applyAsLong(pivot);
-      int remainingCount = 0;
-      for (int index = 0; index < run.size(); index++) {
-        int row = run.getInt(index);
-        if (table.getSize(row) == size && attribute.applyAsLong(row) == value) {
-          matched.set(pivot);
-          matched.set(row);
+  private void drainRun(IntArrayList run, AttributeReader attribute, BitSet matched) {
+    int count = run.size();
+    run.clear();
+    if (count == 1) {
+      return;
+    }
+    int[] rows = run.elements();
+    long[] sizes = new long[count];
+    long[] values = new long[count];
+    while (count > 1) {
+      table.readSizes(rows, count, sizes);
+      attribute.readValues(rows, count, values);
+      int pivot = count - 1;
+      count = 0;
+      for (int index = 0; index < pivot; index++) {
+        if (sizes[index] == sizes[pivot] && values[index] == values[pivot]) {
+          matched.set(rows[pivot]);
+          matched.set(rows[index]);
         } else {
-          run.set(remainingCount++, row);
+          rows[count++] = rows[index];
         }
       }
-      run.size(remainingCount);
     }
-    run.clear();
   }
 }

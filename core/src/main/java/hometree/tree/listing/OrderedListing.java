@@ -4,6 +4,7 @@ import hometree.index.RecordTable;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.order.OrderedRows;
 import hometree.tree.order.RowOrder;
+import hometree.tree.order.RunBounds;
 import hometree.tree.order.SharedBitmaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.roaringbitmap.RoaringBitmap;
@@ -16,6 +17,8 @@ public final class OrderedListing {
 
   /** The members that precede all others. */
   private final RoaringBitmap leadingRows;
+
+  private final RunBounds trailingBounds = new RunBounds();
 
   public OrderedListing(
       Listing listing, RowOrder order, boolean descending, boolean directoriesFirst) {
@@ -68,8 +71,10 @@ public final class OrderedListing {
   }
 
   private OrderedRows getTrailingPart() {
-    return listing.orderRows(
-        SharedBitmaps.subtract(listing.getMembers(order), leadingRows), order, descending);
+    return listing
+        .orderRows(
+            SharedBitmaps.subtract(listing.getMembers(order), leadingRows), order, descending)
+        .shareBounds(trailingBounds);
   }
 
   private int getSortedRow(int entryRow) {

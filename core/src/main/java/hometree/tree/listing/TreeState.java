@@ -222,13 +222,9 @@ public final class TreeState {
     return indexes.links().deriveValue(getIndexSource());
   }
 
-  /** Updates the indexes of disk usage if they have ever been used, and lag by many rows. */
-  public void prepareUsage() {
-    int coveredRowCount = indexes.sums().getCoveredRowCount();
-    if (coveredRowCount > 0 && getRowCount() - coveredRowCount > MAX_USAGE_LAG_ROWS) {
-      deriveSubtreeSums();
-      derivePossibleLinks();
-    }
+  /** Returns whether the indexes of disk usage lag so much that a report would wait for them. */
+  public boolean isUsageOutdated() {
+    return getRowCount() - indexes.sums().getCoveredRowCount() > MAX_USAGE_LAG_ROWS;
   }
 
   /**

@@ -8,11 +8,15 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BatchIterator;
+import org.roaringbitmap.Container;
+import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the members of a set of rows by name hash. Immutable. */
@@ -22,14 +26,51 @@ public final class HashLookup {
   /** A probe is a cache miss, so this many are worth handing to another thread. */
   private static final int PROBES_PER_TASK = 8192;
 
-  private final RowColumns columns;
-  private final NameHashTables tables;
-  private final SegmentedSet members;
+  /**
+   * A range with up to this many members is scanned, which costs about as much as a page's probes.
+   */
+  private static final int MAX_SCANNED_MEMBERS = 512;
 
-  HashLookup(RowColumns columns, NameHashTables tables, SegmentedSet members) {
+  /** One table of {@code tables}. */
+  private record Table(NameHashTables tables, int range) {}
+
+  private final RowColumns columns;
+  private final List<Table> probedTables = new ArrayList<>();
+  private final RoaringBitmap scannedRows;
+
+  /** The members' containers by their key; empty unless a table is probed. */
+  private final @Nullable Container[] containers;
+
+  /** {@code levels} are in descending order of the size of their ranges. */
+  HashLookup(RowColumns columns, List<NameHashTables> levels, RoaringBitmap members) {
     this.columns = columns;
-    this.tables = tables;
-    this.members = members;
+    int segmentShift = levels.getLast().rangeShift;
+    int maxScannedCount = Math.max(1, MAX_SCANNED_MEMBERS >>> (Character.SIZE - segmentShift));
+    RoaringBitmap probedRows = new RoaringBitmap();
+    for (long row = members.cardinalityExceeds(maxScannedCount) ? members.first() : NONE;
+        row != NONE; ) {
+      long endRow = (row | ((1 << segmentShift) - 1)) + 1;
+      for (NameHashTables tables : levels) {
+        int range = (int) row >>> tables.rangeShift;
+        long rangeEnd = (range + 1L) << tables.rangeShift;
+        if (tables.hasTableAt((int) row)
+            && members.rangeCardinality(row, rangeEnd) > maxScannedCount) {
+          probedTables.add(new Table(tables, range));
+          probedRows.add((long) range << tables.rangeShift, rangeEnd);
+          endRow = rangeEnd;
+          break;
+        }
+      }
+      row = members.nextValue((int) endRow);
+    }
+    scannedRows = probedTables.isEmpty() ? members : SharedBitmaps.subtract(members, probedRows);
+    containers =
+        new Container[probedTables.isEmpty() ? 0 : (probedRows.last() >>> Character.SIZE) + 1];
+    for (ContainerPointer pointer = members.getContainerPointer();
+        pointer.getContainer() != null && pointer.key() < containers.length;
+        pointer.advance()) {
+      containers[pointer.key()] = pointer.getContainer();
+    }
   }
 
   /** Visits the members with {@code hash} until {@code visitor} returns false; true if it did. */
@@ -87,22 +128,29 @@ public final class HashLookup {
             return false;
           }
         };
-    List<DenseSegment> segments = members.denseSegments();
+
     ParallelBlocks.processRange(
         columns.getExecutor(),
         0,
-        segments.size(),
+        probedTables.size(),
         Math.ceilDiv(PROBES_PER_TASK, distinctHashes.length + 1),
         () ->
             (from, to) -> {
               int[] remaining = distinctHashes.clone();
               int count = remaining.length;
-              for (DenseSegment segment : segments.subList(from, to)) {
-                count = tables.visitMembers(segment, remaining, count, serialVisitor);
+              for (Table table : probedTables.subList(from, to)) {
+                count =
+                    table.tables.visitMembers(
+                        table.range, remaining, count, this::isMember, serialVisitor);
               }
             });
-    scanRows(members.scannedRows(), openHashes, visitor);
+    scanRows(scannedRows, openHashes, visitor);
     return openHashes.isEmpty();
+  }
+
+  private boolean isMember(int row) {
+    Container container = containers[row >>> Character.SIZE];
+    return container != null && container.contains((char) row);
   }
 
   /** Visits the rows with one of {@code openHashes}, and removes a hash when the visitor fails. */

@@ -55,17 +55,28 @@ public final class KeyRangeBitmap {
   }
 
   private long getKey(int index) {
-    return keys.getWord((loadedSegment << segmentShift) + getOffset(index), 0);
-  }
-
-  private int getOffset(int index) {
-    return (char) permutations.getOffsets(loadedSegment, index);
+    return permutations.readKey(keys, loadedSegment, index);
   }
 
   private void toggleRows(int fromIndex, int toIndex) {
-    for (int index = fromIndex; index < toIndex; index++) {
-      int offset = getOffset(index);
+    permutations.forEachOffsets(loadedSegment, fromIndex, toIndex, new RowToggler());
+  }
+
+  private final class RowToggler implements Permutations.OffsetVisitor {
+    @Override
+    public void visitOffset(char offset) {
       words[offset >>> 6] ^= 1L << offset;
+    }
+
+    @Override
+    public void visitWords(long[] offsetWords, int count) {
+      for (int index = 0; index < count; index++) {
+        long offsets = offsetWords[index];
+        visitOffset((char) offsets);
+        visitOffset((char) (offsets >>> 16));
+        visitOffset((char) (offsets >>> 32));
+        visitOffset((char) (offsets >>> 48));
+      }
     }
   }
 }

@@ -21,6 +21,7 @@ public final class OrderedRows {
   private final RoaringBitmap members;
   private final SortedRun[] runs;
   private final RoaringBitmap scannedRows;
+  private RunBounds bounds = new RunBounds();
 
   OrderedRows(SortKeys keys, Permutations permutations, RoaringBitmap members, SegmentedSet parts) {
     this.keys = keys;
@@ -29,6 +30,12 @@ public final class OrderedRows {
     Arrays.setAll(
         runs, i -> new SortedRun(permutations, parts.denseSegments().get(i), keys.isDescending()));
     scannedRows = parts.scannedRows();
+  }
+
+  /** Makes this set use {@code shared}, which only sets in the same order and direction may use. */
+  public OrderedRows shareBounds(RunBounds shared) {
+    bounds = shared;
+    return this;
   }
 
   /** Returns the position of the member {@code row}. */
@@ -59,10 +66,10 @@ public final class OrderedRows {
   }
 
   private int[] mergeRuns(int previousRow, int limit) {
-    SortKeys.Pivot previous = previousRow == NONE ? null : keys.createPivot(previousRow);
+    int[] indexes = bounds.findIndexesAfter(keys, runs, previousRow);
     RunMerger merger = new RunMerger(keys);
-    for (SortedRun run : runs) {
-      merger.addRun(run, previous == null ? 0 : run.findIndexAfter(previous, 0, run.getLength()));
+    for (int i = 0; i < runs.length; i++) {
+      merger.addRun(runs[i], indexes[i]);
     }
     return merger.readMembers(limit);
   }
@@ -108,6 +115,7 @@ public final class OrderedRows {
         highIndex = index;
       }
     }
+    bounds.storeBounds(runs, low.row(), range.getStarts());
     return low;
   }
 }

@@ -80,6 +80,11 @@ final class RankRange {
     return rank;
   }
 
+  /** Returns the index in each run at which the range starts. */
+  int[] getStarts() {
+    return starts;
+  }
+
   /** Counts on the shorter side of {@code split}. */
   private int countMembersBefore(int runIndex, int split) {
     SortedRun run = runs[runIndex];

@@ -20,4 +20,16 @@ final class Searches {
     }
     return low;
   }
+
+  /** As {@link #findFirst}, in time logarithmic in the result's distance from {@code from}. */
+  static int findFirstNear(int from, int to, IntPredicate test) {
+    int low = from;
+    for (int step = 1; low + step <= to; step *= 2) {
+      if (test.test(low + step - 1)) {
+        return findFirst(low, low + step - 1, test);
+      }
+      low += step;
+    }
+    return findFirst(low, to, test);
+  }
 }

@@ -1,6 +1,7 @@
 package hometree.tree.order;
 
 import hometree.model.HouseholdZone;
+import hometree.tree.column.KindBitmaps;
 import hometree.tree.column.RowColumns;
 import hometree.tree.column.SegmentColumn;
 import java.util.List;
@@ -11,44 +12,53 @@ import org.roaringbitmap.RoaringBitmap;
  * sealing, and their results do not depend on it. Thread-safe.
  */
 public final class Segments {
-  /** Reading one member's key costs about as much as passing this many rows of a permutation. */
-  private static final int ROWS_PER_SPARSE_MEMBER = 128;
+  /**
+   * Verifying and reading one member's key costs about as much as passing this many rows of a
+   * permutation.
+   */
+  private static final int ROWS_PER_SPARSE_MEMBER = 1024;
 
   private final RowColumns columns;
   private final HouseholdZone zone;
   private final int segmentShift;
-  private final NameHashTables hashTables;
-  private final Permutations byName;
-  private final Permutations byModified;
-  private final Permutations bySize;
+  private final SharedIndexes shared;
   private final Permutations byTaken;
 
-  /** Opens the indexes of the table of {@code columns}. */
-  public Segments(RowColumns columns, HouseholdZone zone) {
-    this(
-        columns,
-        zone,
-        new NameHashTables(columns),
-        new Permutations(columns, RowOrder.NAME, zone),
-        new Permutations(columns, RowOrder.MODIFIED, zone),
-        new Permutations(columns, RowOrder.SIZE, zone));
-  }
-
-  private Segments(
-      RowColumns columns,
-      HouseholdZone zone,
-      NameHashTables hashTables,
+  /** The indexes that do not depend on the time zone. */
+  private record SharedIndexes(
+      NameHashTables tierTables,
+      NameHashTables segmentTables,
+      KindBitmaps kinds,
       Permutations byName,
       Permutations byModified,
       Permutations bySize) {
+    static SharedIndexes open(RowColumns columns, HouseholdZone zone) {
+      NameHashTables tierTables = NameHashTables.openTiers(columns);
+      return new SharedIndexes(
+          tierTables,
+          NameHashTables.openSegments(columns, tierTables),
+          new KindBitmaps(columns),
+          new Permutations(columns, RowOrder.NAME, zone),
+          new Permutations(columns, RowOrder.MODIFIED, zone),
+          new Permutations(columns, RowOrder.SIZE, zone));
+    }
+  }
+
+  /** Opens the indexes of the table of {@code columns}. */
+  public Segments(RowColumns columns, HouseholdZone zone) {
+    this(columns, zone, SharedIndexes.open(columns, zone));
+  }
+
+  private Segments(RowColumns columns, HouseholdZone zone, SharedIndexes shared) {
     this.columns = columns;
     this.zone = zone;
     this.segmentShift = columns.getTable().getSegmentShift();
-    this.hashTables = hashTables;
-    this.byName = byName;
-    this.byModified = byModified;
-    this.bySize = bySize;
+    this.shared = shared;
     this.byTaken = new Permutations(columns, RowOrder.TAKEN, zone);
+  }
+
+  public KindBitmaps getKinds() {
+    return shared.kinds;
   }
 
   public RowColumns getColumns() {
@@ -57,9 +67,7 @@ public final class Segments {
 
   /** Returns the indexes for {@code newZone}. They share all but {@link RowOrder#TAKEN}. */
   public Segments withZone(HouseholdZone newZone) {
-    return newZone.equals(zone)
-        ? this
-        : new Segments(columns, newZone, hashTables, byName, byModified, bySize);
+    return newZone.equals(zone) ? this : new Segments(columns, newZone, shared);
   }
 
   /** Returns {@code members}, which must be named rows that the columns cover, in {@code order}. */
@@ -82,9 +90,20 @@ public final class Segments {
         maxKey);
   }
 
+  /**
+   * Returns a filter for the rows whose key in the numeric {@code order} is in {@code sortedKeys}.
+   */
+  public KeyFilter createKeyFilter(RowOrder order, long[] sortedKeys) {
+    return new KeyFilter(
+        new SortKeys(columns, order, zone, false),
+        getPermutations(order),
+        segmentShift,
+        sortedKeys);
+  }
+
   /** Returns a lookup in {@code members}, which must be named rows that the columns cover. */
   public HashLookup createHashLookup(RoaringBitmap members) {
-    return new HashLookup(columns, hashTables, divideRows(members, hashTables.getColumn()));
+    return new HashLookup(columns, List.of(shared.tierTables, shared.segmentTables), members);
   }
 
   /** Returns the number of leading segments that have all their indexes. */
@@ -101,16 +120,22 @@ public final class Segments {
     int completeCount = rowCount >>> segmentShift;
     int sealedCount = (int) Math.min(completeCount, (long) getSealedCount() + maxCount);
     columns.extendTo(rowCount);
+    // A complete tier comes before its segments, which then need no tables of their own.
+    int tierShift = shared.tierTables.rangeShift;
+    int tierCount =
+        Math.min(
+            rowCount >>> tierShift, Math.ceilDiv(sealedCount, 1 << (tierShift - segmentShift)));
+    shared.tierTables.getColumn().sealSegments(tierCount, columns.getExecutor());
     listColumns().forEach(column -> column.sealSegments(sealedCount, columns.getExecutor()));
     return sealedCount == completeCount;
   }
 
   private Permutations getPermutations(RowOrder order) {
     return switch (order) {
-      case NAME -> byName;
-      case MODIFIED -> byModified;
+      case NAME -> shared.byName;
+      case MODIFIED -> shared.byModified;
       case TAKEN -> byTaken;
-      case SIZE -> bySize;
+      case SIZE -> shared.bySize;
     };
   }
 
@@ -121,11 +146,12 @@ public final class Segments {
 
   private List<SegmentColumn> listColumns() {
     return List.of(
-        hashTables.getColumn(),
-        byName.getColumn(),
-        byModified.getColumn(),
+        shared.segmentTables.getColumn(),
+        shared.kinds.getColumn(),
+        shared.byName.getColumn(),
+        shared.byModified.getColumn(),
         byTaken.getColumn(),
-        bySize.getColumn(),
+        shared.bySize.getColumn(),
         columns.getSignatures().getColumn(),
         columns.getTrigrams().getColumn());
   }

@@ -24,7 +24,7 @@ public final class SharedBitmaps {
         pointer.advance()) {
       Container container = pointer.getContainer();
       Container removed = advanceTo(rightPointer, pointer.key());
-      if (removed == container) {
+      if (removed == container || (removed != null && removed.isFull())) {
         isChanged = true;
         continue;
       }

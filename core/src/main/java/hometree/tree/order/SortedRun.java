@@ -1,7 +1,5 @@
 package hometree.tree.order;
 
-import static hometree.tree.order.Permutations.OFFSETS_PER_WORD;
-
 /**
  * The named rows of one dense segment, members or not, in one order and direction. An <i>index</i>
  * is a position in that sequence. Immutable.
@@ -23,6 +21,10 @@ final class SortedRun {
     return length;
   }
 
+  int getSegmentIndex() {
+    return segment.index();
+  }
+
   int getMemberCount() {
     return segment.memberCount();
   }
@@ -40,6 +42,11 @@ final class SortedRun {
    */
   int findIndexAfter(SortKeys.Pivot pivot, int from, int to) {
     return pivot.findIndexAfter(this::getRow, from, to);
+  }
+
+  /** As {@link #findIndexAfter}, to the end, for a result that is probably near {@code from}. */
+  int findNearIndexAfter(SortKeys.Pivot pivot, int from) {
+    return Searches.findFirstNear(from, length, index -> pivot.compareRow(getRow(index)) > 0);
   }
 
   /** Returns the index of the first member in {@code [from, to)}, or {@code to}. */
@@ -60,26 +67,36 @@ final class SortedRun {
   /** Returns the number of members in {@code [from, to)}. */
   int countMembers(int from, int to) {
     int position = isDescending ? length - to : from;
-    int end = position + to - from;
-    int count = 0;
-    while (position < end) {
-      long offsets = permutations.getOffsets(segment.index(), position);
-      count += segment.getMemberBit((char) offsets);
-      if (position % OFFSETS_PER_WORD == 0 && position + OFFSETS_PER_WORD <= end) {
-        count +=
-            segment.getMemberBit((char) (offsets >>> 16))
-                + segment.getMemberBit((char) (offsets >>> 32))
-                + segment.getMemberBit((char) (offsets >>> 48));
-        position += OFFSETS_PER_WORD;
-      } else {
-        position++;
-      }
-    }
-    return count;
+    MemberCounter counter = new MemberCounter();
+    permutations.forEachOffsets(segment.index(), position, position + to - from, counter);
+    return counter.memberCount;
   }
 
   private char getOffset(int index) {
     return (char)
         permutations.getOffsets(segment.index(), isDescending ? length - 1 - index : index);
+  }
+
+  private final class MemberCounter implements Permutations.OffsetVisitor {
+    int memberCount;
+
+    @Override
+    public void visitOffset(char offset) {
+      memberCount += segment.getMemberBit(offset);
+    }
+
+    @Override
+    public void visitWords(long[] words, int count) {
+      int sum = 0;
+      for (int index = 0; index < count; index++) {
+        long offsets = words[index];
+        sum +=
+            segment.getMemberBit((char) offsets)
+                + segment.getMemberBit((char) (offsets >>> 16))
+                + segment.getMemberBit((char) (offsets >>> 32))
+                + segment.getMemberBit((char) (offsets >>> 48));
+      }
+      memberCount += sum;
+    }
   }
 }

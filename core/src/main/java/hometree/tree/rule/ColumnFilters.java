@@ -3,20 +3,48 @@ package hometree.tree.rule;
 import hometree.index.RecordTable;
 import hometree.tree.column.ExtensionCodes;
 import hometree.tree.column.Kind;
+import hometree.tree.column.KindBitmaps;
 import hometree.tree.column.NameSignatures;
+import hometree.tree.column.NameTrigrams;
 import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
 import hometree.tree.rule.Expression.Literal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The filters that read names and extensions. */
 final class ColumnFilters {
   private ColumnFilters() {}
 
-  /** Matches any of {@code terms}, each a kind or an extension, with one table lookup per row. */
-  static RowFilter createExtensionFilter(RowColumns columns, List<Literal> terms) {
+  /** Matches any of {@code terms}, each a kind or an extension. */
+  static RowFilter createExtensionFilter(
+      RowColumns columns, KindBitmaps bitmaps, List<Literal> terms) {
+    RowFilter rowFilter = createExtensionRowFilter(columns, terms);
+    int kinds =
+        KindBitmaps.encodeKinds(terms.stream().flatMap(ColumnFilters::streamKinds).toList());
+    boolean hasOnlyKinds = terms.stream().allMatch(term -> term.key() == Key.KIND);
+    return (firstRow, candidates) -> {
+      if (!bitmaps.covers(firstRow)) {
+        return rowFilter.filterWord(firstRow, candidates);
+      }
+      long passed = candidates & bitmaps.readWord(firstRow, kinds);
+      return hasOnlyKinds || passed == 0 ? passed : rowFilter.filterWord(firstRow, passed);
+    };
+  }
+
+  /** Returns the kinds that a match of {@code term} can have. */
+  private static Stream<Kind> streamKinds(Literal term) {
+    if (term.key() == Key.KIND) {
+      return Stream.of(Kind.values()).filter(kind -> kind.getWireName().equals(term.value()));
+    }
+    int code = ExtensionCodes.encodeExtension(term.value());
+    return Stream.of(code, ExtensionCodes.getAlternativeCode(code)).map(ExtensionCodes::getKind);
+  }
+
+  /** Matches any of {@code terms} with one table lookup per row. */
+  private static RowFilter createExtensionRowFilter(RowColumns columns, List<Literal> terms) {
     Set<String> kinds = new HashSet<>();
     Set<String> extensions = new HashSet<>();
     terms.forEach(term -> (term.key() == Key.KIND ? kinds : extensions).add(term.value()));
@@ -53,11 +81,11 @@ final class ColumnFilters {
     long[] initialState = glob.getInitialState();
     NameSignatures signatures = columns.getSignatures();
     long signature = glob.computeSignature();
-    int[] buckets = glob.listTrigramBuckets();
+    NameTrigrams.Query query = glob.createGramQuery();
     return RowFilter.ofAll(
             (firstRow, candidates) -> signatures.filterWord(firstRow, candidates, signature),
             new NameFilter(columns, glob, glob.getLongestLiteral(), _ -> initialState))
-        .skippingWords(firstRow -> columns.getTrigrams().selectWords(firstRow, buckets));
+        .skippingWords(firstRow -> columns.getTrigrams().selectWords(firstRow, query));
   }
 
   private static RowFilter createCodeFilter(RowColumns columns, byte[] isMatchByCode) {

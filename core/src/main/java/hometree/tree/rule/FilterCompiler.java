@@ -153,7 +153,9 @@ final class FilterCompiler {
         ? filter
         : RowFilter.ofAny(
             RowFilter.ofAll(
-                createFileFilter(), ColumnFilters.createExtensionFilter(columns, extensionTerms)),
+                createFileFilter(),
+                ColumnFilters.createExtensionFilter(
+                    columns, resolver.getSegments().getKinds(), extensionTerms)),
             filter);
   }
 
@@ -174,7 +176,9 @@ final class FilterCompiler {
       case UNDER ->
           locations.createUnderFilter(
               term, containersByPath.computeIfAbsent(term.value(), resolver::findContainer));
-      default -> ColumnFilters.createExtensionFilter(columns, List.of(term));
+      default ->
+          ColumnFilters.createExtensionFilter(
+              columns, resolver.getSegments().getKinds(), List.of(term));
     };
   }
 

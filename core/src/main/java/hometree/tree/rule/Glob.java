@@ -8,9 +8,8 @@ import hometree.tree.column.NameTrigrams;
 import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
 import hometree.tree.column.SearchFolding;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -57,6 +56,8 @@ public final class Glob {
   private static final Pattern PHRASE =
       Pattern.compile("\\* ?([\\p{L}\\d][\\p{L}\\d \\t]*[\\p{L}\\d]) ?\\*");
 
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+
   private static final int BYTE_VALUES = 256;
 
   private final Matching matching;
@@ -71,6 +72,9 @@ public final class Glob {
 
   /** Per state word: the bits that accept the text. */
   private final long[] finalMasks;
+
+  /** The bits of the first state word that accept the text whatever follows. */
+  private final long absorbingMask;
 
   /** Whether the automaton has the alternative of {@link #addCompoundAlternative}. */
   private final boolean matchesCompounds;
@@ -89,7 +93,11 @@ public final class Glob {
     byte[] bytes =
         (matching == Matching.WORDS ? normalizeSeparators(folded) : folded).getBytes(UTF_8);
     Matcher phrase = PHRASE.matcher(new String(bytes, UTF_8));
-    matchesCompounds = matching == Matching.WORDS && phrase.matches();
+    // The first alternative matches every occurrence of one number, whose digits are never split.
+    matchesCompounds =
+        matching == Matching.WORDS
+            && phrase.matches()
+            && !NUMBER.matcher(phrase.group(1)).matches();
     wordCount = (matchesCompounds ? 2 * bytes.length : bytes.length) / Long.SIZE + 1;
     finalMasks = new long[wordCount];
     advanceMasks = new long[wordCount * BYTE_VALUES];
@@ -123,6 +131,9 @@ public final class Glob {
     if (matchesCompounds) {
       addCompoundAlternative(phrase.group(1), bit + 1);
     }
+    absorbingMask =
+        Arrays.stream(stayMasks, 0, BYTE_VALUES)
+            .reduce(finalMasks[0], (left, right) -> left & right);
   }
 
   /**
@@ -197,14 +208,9 @@ public final class Glob {
     return signature;
   }
 
-  /** Returns buckets of {@link NameTrigrams} that every matching text has. */
-  int[] listTrigramBuckets() {
-    IntSet buckets = new IntOpenHashSet();
-    for (String literal : matching == Matching.EXACT ? List.<String>of() : literals) {
-      byte[] bytes = literal.getBytes(UTF_8);
-      NameTrigrams.forEachBucket(bytes, bytes.length, buckets::add);
-    }
-    return buckets.toIntArray();
+  /** Returns the n-grams that every matching text has. */
+  NameTrigrams.Query createGramQuery() {
+    return NameTrigrams.Query.ofTexts(matching == Matching.EXACT ? List.of() : literals);
   }
 
   /** Returns the literal before the {@code *} that ends the pattern, from its last slash on. */
@@ -258,7 +264,7 @@ public final class Glob {
       return isMatch(advanceState(state, text, from, to));
     }
     long bits = state[0];
-    for (int i = from; i < to; i++) {
+    for (int i = from; i < to && (bits & absorbingMask) == 0; i++) {
       int index = text[i] & 0xff;
       bits = (bits << 1 & advanceMasks[index]) | (bits & stayMasks[index]);
     }

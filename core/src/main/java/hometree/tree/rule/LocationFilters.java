@@ -134,20 +134,23 @@ final class LocationFilters {
   /** Consecutive rows mostly share their parent, which is then tested once. */
   private RowFilter createParentFilter(IntPredicate parentTest) {
     return new RowFilter() {
+      private final int[] rows = new int[Long.SIZE];
+      private final long[] parents = new long[Long.SIZE];
       private int lastParent = NONE;
       private long lastResult;
 
       @Override
       public long filterWord(int firstRow, long candidates) {
+        int count = RangeFilters.listRows(firstRow, candidates, rows);
+        table.readParentRecords(rows, count, parents);
         long matches = 0;
-        for (long rest = candidates; rest != 0; rest &= rest - 1) {
-          int bit = Long.numberOfTrailingZeros(rest);
-          int parent = table.getParentRecord(firstRow + bit);
+        for (int index = 0; index < count; index++) {
+          int parent = (int) parents[index];
           if (parent != lastParent) {
             lastParent = parent;
             lastResult = parentTest.test(parent) ? 1 : 0;
           }
-          matches |= lastResult << bit;
+          matches |= lastResult << rows[index];
         }
         return matches;
       }

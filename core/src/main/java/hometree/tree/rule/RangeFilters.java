@@ -119,7 +119,7 @@ final class RangeFilters {
   }
 
   /** Writes the rows of {@code candidates} to {@code rows}, and returns their number. */
-  private static int listRows(int firstRow, long candidates, int[] rows) {
+  static int listRows(int firstRow, long candidates, int[] rows) {
     int count = 0;
     for (long rest = candidates; rest != 0; rest &= rest - 1) {
       rows[count++] = firstRow + Long.numberOfTrailingZeros(rest);

@@ -3,6 +3,7 @@ package hometree.tree.service;
 import hometree.index.ReplicaSnapshot;
 import hometree.replica.Replica;
 import hometree.runtime.Job;
+import hometree.runtime.LoadSignal;
 import hometree.runtime.ResourceBudget;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
@@ -20,6 +21,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ public final class Tree implements AutoCloseable {
   private final Consumer<ReplicaSnapshot> listener;
   private final Job maintenanceJob;
   private final Job preparationJob;
+  private final Job usageJob;
   private final Job expiryJob;
   private final LegacyFolderEdits legacyFolderEdits;
 
@@ -61,7 +64,9 @@ public final class Tree implements AutoCloseable {
             replica.getDeviceId());
     Scheduler scheduler = replica.environment.scheduler();
     maintenanceJob =
-        scheduler.createSlicedJob("sealing segments", WorkClass.MAINTENANCE, index::runMaintenance);
+        scheduler.createSlicedJob(
+            "sealing segments", WorkClass.MAINTENANCE, this::runMaintenanceSlice);
+    usageJob = scheduler.createJob("summing disk usage", WorkClass.MAINTENANCE, this::prepareUsage);
     preparationJob =
         scheduler.createJob("preparing listings", WorkClass.INTERACTIVE, this::prepareView);
     expiryJob = scheduler.createJob("expiring cursors", WorkClass.MAINTENANCE, this::expireCursors);
@@ -155,7 +160,24 @@ public final class Tree implements AutoCloseable {
   private void closeJobs() {
     maintenanceJob.close();
     preparationJob.close();
+    usageJob.close();
     expiryJob.close();
+  }
+
+  private boolean runMaintenanceSlice(BooleanSupplier isSliceOver) {
+    boolean hasMoreWork = index.runMaintenance(isSliceOver);
+    if (index.isUsageOutdated()) {
+      usageJob.signalAfter(LoadSignal.QUIET_PERIOD);
+    }
+    return hasMoreWork;
+  }
+
+  private void prepareUsage() {
+    if (replica.environment.scheduler().getLoad().hasBulkWork()) {
+      usageJob.signalAfter(LoadSignal.QUIET_PERIOD);
+    } else if (index.isUsageOutdated()) {
+      index.prepareUsage();
+    }
   }
 
   private void expireCursors() {

@@ -36,11 +36,18 @@ public final class TreeIndex {
   /** A request catches up on this many rows in about a millisecond. */
   private static final int MAX_UNPREPARED_ROWS = 256;
 
+  /**
+   * With less heap, only a report derives the indexes of disk usage, which take about a byte per
+   * row.
+   */
+  private static final int MIN_HEAP_BYTES_PER_USAGE_ROW = 16;
+
   private final Supplier<ReplicaSnapshot> getSnapshot;
   private final @Nullable DeviceId viewer;
   private final Executor workers;
   private final InstantSource clock;
   private final long cacheBytes;
+  private final long maxPreparedUsageRows;
   private final CursorStores cursors;
   private final Map<List<String>, ScopeCache> scopeCaches = new ConcurrentHashMap<>();
   private final ReentrantLock derivationLock = new ReentrantLock();
@@ -83,6 +90,7 @@ public final class TreeIndex {
     this.clock = clock;
     cacheBytes = new ResourceBudget(heapBytes, 1).getShareBytes(HeapShare.LISTINGS);
 
+    maxPreparedUsageRows = heapBytes / MIN_HEAP_BYTES_PER_USAGE_ROW;
     cursors = new CursorStores(clock, cacheBytes);
   }
 
@@ -101,8 +109,20 @@ public final class TreeIndex {
       }
     }
     state.copyIndex.prepareUpdates();
-    state.prepareUsage();
     return false;
+  }
+
+  /** Returns whether {@link #prepareUsage} has work, as of the newest state. */
+  boolean isUsageOutdated() {
+    TreeState state = newestState;
+    return state != null && state.isUsageOutdated() && state.getRowCount() <= maxPreparedUsageRows;
+  }
+
+  /** Derives what a report of disk usage needs. No result depends on this. */
+  void prepareUsage() {
+    TreeState state = getState();
+    state.deriveSubtreeSums();
+    state.derivePossibleLinks();
   }
 
   /** Returns whether a client is browsing, and would notice catching up to {@code snapshot}. */

@@ -8,11 +8,13 @@ import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.RowMapping;
 import hometree.model.Fields;
+import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyCandidates;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.derived.DerivedIndex;
 import hometree.tree.derived.IndexSource;
 import hometree.tree.order.Bitmaps;
+import hometree.tree.order.RowSelection;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -25,7 +27,20 @@ public final class PossibleLinkIndex implements DerivedIndex.Definition<Possible
 
   @Override
   public PossibleLinks computeValue(IndexSource source) {
-    return advanceValue(new PossibleLinks(Bitmaps.EMPTY, Bitmaps.EMPTY), 0, source);
+    ReplicaSnapshot snapshot = source.snapshot();
+    RecordTable table = snapshot.getTable();
+    RowColumns columns = source.columns();
+    RoaringBitmap groupRecords = new RoaringBitmap();
+    collectRows(source, index -> columns.getStructureWord(index) & columns.getPropertyWord(index))
+        .forEach((int row) -> {
+          if (row < snapshot.getRowCount()
+              && table.getField(table.getRecord(row)).equals(Fields.LINK_GROUP)) {
+            groupRecords.add(table.getRecord(row));
+          }
+        });
+    RoaringBitmap files =
+        collectRows(source, index -> snapshot.getLiveWord(index) & columns.getFileWord(index));
+    return new PossibleLinks(groupRecords, selectTwins(source, files));
   }
 
   @Override
@@ -73,15 +88,10 @@ public final class PossibleLinkIndex implements DerivedIndex.Definition<Possible
         }
       }
     }
-    CopyCandidates candidates = new CopyCandidates(snapshot, source.columns());
     RoaringBitmap examinedRows =
-        knownRowCount == 0 ? changedRows : candidates.selectPossibleTwins(changedRows);
-    RoaringBitmap twinRows = candidates.selectPossibleLinks(examinedRows);
-    RoaringBitmap uncomparedRows = new RoaringBitmap();
-    twinRows.stream()
-        .filter(row -> !Fingerprint.isRecorded(snapshot, row))
-        .forEach(uncomparedRows::add);
-    twinRows = candidates.selectPossibleTwins(uncomparedRows, twinRows);
+        new CopyCandidates(snapshot, source.columns())
+            .selectPossibleTwins(changedRows, source.resolver().getSegments());
+    RoaringBitmap twinRows = selectTwins(source, examinedRows);
     twinRows.or(
         Bitmaps.intersectWords(
             RoaringBitmap.andNot(
@@ -89,5 +99,23 @@ public final class PossibleLinkIndex implements DerivedIndex.Definition<Possible
                 examinedRows),
             snapshot::getLiveWord));
     return new PossibleLinks(groupRecords, twinRows);
+  }
+
+  /**
+   * Returns those of {@code rows} that have the size and mtime of an uncompared one, or are one.
+   */
+  private static RoaringBitmap selectTwins(IndexSource source, RoaringBitmap rows) {
+    CopyCandidates candidates = new CopyCandidates(source.snapshot(), source.columns());
+    RoaringBitmap twinRows = candidates.selectPossibleLinks(rows);
+    RoaringBitmap uncomparedRows = new RoaringBitmap();
+    twinRows.stream()
+        .filter(row -> !Fingerprint.isRecorded(source.snapshot(), row))
+        .forEach(uncomparedRows::add);
+    return candidates.selectPossibleTwins(uncomparedRows, twinRows);
+  }
+
+  private static RoaringBitmap collectRows(IndexSource source, RowSelection.WordSource words) {
+    return RowSelection.collectWords(
+        0, source.snapshot().getRowCount(), source.columns().getExecutor(), () -> words);
   }
 }
