@@ -7,11 +7,14 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers strings densely. Every distinct tag is one, so they are stored off the heap, behind two
- * small caches. One thread adds; any thread reads.
+ * Numbers strings densely. Every distinct tag is one, so they are stored off the heap, behind small
+ * caches. One thread adds; any thread reads.
  */
 final class Dictionary {
   private record Entry(int index, String value) {}
+
+  /** A string that was not among the first {@code indexedCount}. */
+  private record AbsentEntry(int indexedCount, String value) {}
 
   /** Open addressing, at most half full. */
   private record HashTable(LinkArray indexes, int mask) {}
@@ -27,6 +30,7 @@ final class Dictionary {
   private final @Nullable Entry[] cacheByIndex = new Entry[CACHE_MASK + 1];
   private final @Nullable Entry[] cacheByHash = new Entry[CACHE_MASK + 1];
 
+  private final @Nullable AbsentEntry[] absentCache = new AbsentEntry[CACHE_MASK + 1];
   private volatile HashTable table;
   private volatile int size;
 
@@ -47,11 +51,17 @@ final class Dictionary {
     if (cached != null && cached.value.equals(value)) {
       return cached.index;
     }
+    int count = indexedCount;
+    AbsentEntry absent = absentCache[cacheSlot];
+    if (absent != null && absent.indexedCount == count && absent.value.equals(value)) {
+      return RecordTable.NONE;
+    }
     byte[] bytes = value.getBytes(UTF_8);
     HashTable current = table;
     for (int slot = hashBytes(bytes); ; slot++) {
       int index = current.indexes.get(slot & current.mask);
       if (index == RecordTable.NONE) {
+        absentCache[cacheSlot] = new AbsentEntry(count, value);
         return index;
       }
       if (Arrays.equals(bytes, values.read(index))) {

@@ -11,6 +11,11 @@ public final class IntColumn extends PagedColumn {
   /** Returns the value at {@code index}, which must not exceed the greatest index written. */
   public int get(int index) {
     pageList.verifyByte(index >>> shift, (index & mask) << 2);
+    return getUnverified(index);
+  }
+
+  /** As {@link #get}, for a column that changes in place, and so has no checksums. */
+  public int getUnverified(int index) {
     return pages[index >>> shift].getInt((index & mask) << 2);
   }
 

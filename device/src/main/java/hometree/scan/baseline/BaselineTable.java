@@ -111,7 +111,7 @@ public final class BaselineTable {
         });
     slotsById.replaceSlots(usedSlots, slot -> hashId(getId(slot)), Integer.MAX_VALUE);
     slotsByIdentity.replaceSlots(
-        usedSlots, slot -> hashIdentity(identities.get(slot)), MAX_IDENTITY_MATCHES);
+        usedSlots, slot -> hashIdentity(identities.getUnverified(slot)), MAX_IDENTITY_MATCHES);
     dirtyPages.clear();
     changedSlots.clear();
     List.copyOf(writtenIds).forEach(this::markWritten);
@@ -119,7 +119,8 @@ public final class BaselineTable {
 
   /** Notes that writes can go unnotified, so no file without a ctime matches its baseline. */
   public synchronized void clearWatchedFlags() {
-    usedSlots.stream().forEach(slot -> flags.set(slot, flags.get(slot) & ~Baseline.WATCHED));
+    usedSlots.stream()
+        .forEach(slot -> flags.set(slot, flags.getUnverified(slot) & ~Baseline.WATCHED));
   }
 
   /** Sets {@link Baseline#WRITTEN} until the next {@link #put}, also across a {@link #load}. */
@@ -144,10 +145,10 @@ public final class BaselineTable {
     return slot == NONE || !usedSlots.get(slot)
         ? null
         : new Baseline(
-            identities.get(slot),
-            changeStamps.get(slot),
-            revisionHashes.get(slot),
-            flags.get(slot));
+            identities.getUnverified(slot),
+            changeStamps.getUnverified(slot),
+            revisionHashes.getUnverified(slot),
+            flags.getUnverified(slot));
   }
 
   /** Returns the records, deleted ones included, that were last seen with {@code identity}. */
@@ -156,7 +157,7 @@ public final class BaselineTable {
     slotsByIdentity.findSlot(
         hashIdentity(identity),
         slot -> {
-          if (identities.get(slot) == identity && usedSlots.get(slot)) {
+          if (identities.getUnverified(slot) == identity && usedSlots.get(slot)) {
             ids.add(getId(slot));
           }
           return false;
@@ -170,10 +171,10 @@ public final class BaselineTable {
     if (slot == NONE) {
       assignSlot(reserveSlot(baseline), id);
     } else {
-      if (identities.get(slot) == baseline.identity()) {
+      if (identities.getUnverified(slot) == baseline.identity()) {
         setStamp(slot, baseline);
       } else {
-        slotsByIdentity.remove(hashIdentity(identities.get(slot)), slot);
+        slotsByIdentity.remove(hashIdentity(identities.getUnverified(slot)), slot);
         setBaseline(slot, baseline);
       }
       markChanged(slot);
@@ -288,11 +289,13 @@ public final class BaselineTable {
   synchronized int findSlot(Id id) {
     return slotsById.findSlot(
         hashId(id),
-        slot -> sequences.get(slot) == id.sequence() && streams.get(slot) == id.stream());
+        slot ->
+            sequences.getUnverified(slot) == id.sequence()
+                && streams.getUnverified(slot) == id.stream());
   }
 
   synchronized Id getId(int slot) {
-    return new Id(streams.get(slot), sequences.get(slot));
+    return new Id(streams.getUnverified(slot), sequences.getUnverified(slot));
   }
 
   private void assignSlot(int slot, Id id) {
@@ -317,7 +320,7 @@ public final class BaselineTable {
   }
 
   private void updateCaptureDateQueue(int slot) {
-    setQueued(slot, (flags.get(slot) & Baseline.NEEDS_CAPTURE_DATE) != 0);
+    setQueued(slot, (flags.getUnverified(slot) & Baseline.NEEDS_CAPTURE_DATE) != 0);
   }
 
   private void setQueued(int slot, boolean isQueued) {
@@ -347,7 +350,7 @@ public final class BaselineTable {
   }
 
   private void releaseSlot(int slot) {
-    slotsByIdentity.remove(hashIdentity(identities.get(slot)), slot);
+    slotsByIdentity.remove(hashIdentity(identities.getUnverified(slot)), slot);
     allocatedSlots.clear(slot);
     firstFreeSlot = Math.min(firstFreeSlot, slot);
   }
@@ -360,23 +363,23 @@ public final class BaselineTable {
         writer.writeByte(ABSENT);
         continue;
       }
-      int generation = flags.get(slot) >>> Baseline.GENERATION_SHIFT;
-      int header = (flags.get(slot) & FLAG_MASK) | (generation == 0 ? 0 : HAS_GENERATION);
-      if (streams.get(slot) == stream) {
+      int generation = flags.getUnverified(slot) >>> Baseline.GENERATION_SHIFT;
+      int header = (flags.getUnverified(slot) & FLAG_MASK) | (generation == 0 ? 0 : HAS_GENERATION);
+      if (streams.getUnverified(slot) == stream) {
         writer.writeByte(header);
       } else {
-        stream = streams.get(slot);
+        stream = streams.getUnverified(slot);
         writer.writeByte(header | NEW_STREAM).writeLong(stream);
       }
       if (generation != 0) {
         writer.writeVarint(generation);
       }
       writer
-          .writeSignedVarint(sequences.get(slot) - sequence)
-          .writeLong(identities.get(slot))
-          .writeLong(changeStamps.get(slot))
-          .writeInt(revisionHashes.get(slot));
-      sequence = sequences.get(slot);
+          .writeSignedVarint(sequences.getUnverified(slot) - sequence)
+          .writeLong(identities.getUnverified(slot))
+          .writeLong(changeStamps.getUnverified(slot))
+          .writeInt(revisionHashes.getUnverified(slot));
+      sequence = sequences.getUnverified(slot);
     }
   }
 

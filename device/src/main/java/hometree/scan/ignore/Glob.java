@@ -53,6 +53,9 @@ final class Glob {
 
   private final List<Segment> segments = new ArrayList<>();
 
+  /** A text that the last name of every match contains. */
+  private final String requiredText;
+
   /**
    * Parses {@code text}, whose names are separated by "/".
    *
@@ -85,13 +88,29 @@ final class Glob {
       // A final "**" matches what is inside a directory, and not the directory itself.
       segments.add(new Segment(List.of(new Star()), false));
     }
+    requiredText = findLongestLiteral(segments.getLast().elements());
+  }
+
+  private static String findLongestLiteral(List<Element> elements) {
+    String longest = "";
+    StringBuilder run = new StringBuilder();
+    for (Element element : elements) {
+      if (element instanceof Literal literal) {
+        longest =
+            run.appendCodePoint(literal.codePoint()).length() > longest.length()
+                ? run.toString()
+                : longest;
+      } else {
+        run.setLength(0);
+      }
+    }
+    return longest;
   }
 
   boolean matches(List<String> names) {
     String name = names.getLast();
-    return (name.isEmpty()
-            || (acceptsFirst(name.codePointAt(0))
-                && acceptsLast(name.codePointBefore(name.length()))))
+    return name.contains(requiredText)
+        && (name.isEmpty() || acceptsFirst(name.codePointAt(0)))
         && segments.getLast().matches(name)
         && matchesSequence(
             segments.size() - 1,

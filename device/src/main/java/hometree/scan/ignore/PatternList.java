@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Patterns of which the last match decides, indexed by their last names. Immutable. */
@@ -15,6 +16,10 @@ public final class PatternList {
   private final List<IgnorePattern> patterns;
   private final Map<String, List<IgnorePattern>> literalPatterns = new HashMap<>();
   private final List<IgnorePattern> wildcardPatterns = new ArrayList<>();
+
+  /** By ASCII character: those of {@link #wildcardPatterns} whose matches can end with it. */
+  private final List<List<IgnorePattern>> wildcardsByLastCharacter =
+      Stream.<List<IgnorePattern>>generate(ArrayList::new).limit(ASCII_SIZE).toList();
 
   /**
    * By a file name's first two characters, a bit for each last character that may match. Characters
@@ -29,6 +34,11 @@ public final class PatternList {
       String name = pattern.glob().findLiteralName();
       if (name == null) {
         wildcardPatterns.add(pattern);
+        for (int character = 0; character < ASCII_SIZE; character++) {
+          if (pattern.glob().acceptsLast(character)) {
+            wildcardsByLastCharacter.get(character).add(pattern);
+          }
+        }
       } else {
         literalPatterns.computeIfAbsent(name, _ -> new ArrayList<>()).add(pattern);
       }
@@ -70,12 +80,15 @@ public final class PatternList {
   }
 
   @Nullable IgnorePattern findLastMatch(List<String> foldedNames, boolean isDirectory) {
+    String name = foldedNames.getLast();
+    int last = name.isEmpty() ? ASCII_SIZE : name.charAt(name.length() - 1);
     IgnorePattern literal =
+        findLastMatch(literalPatterns.getOrDefault(name, List.of()), foldedNames, isDirectory);
+    IgnorePattern wildcard =
         findLastMatch(
-            literalPatterns.getOrDefault(foldedNames.getLast(), List.of()),
+            last < ASCII_SIZE ? wildcardsByLastCharacter.get(last) : wildcardPatterns,
             foldedNames,
             isDirectory);
-    IgnorePattern wildcard = findLastMatch(wildcardPatterns, foldedNames, isDirectory);
     return literal == null || (wildcard != null && wildcard.lineNumber() > literal.lineNumber())
         ? wildcard
         : literal;
