@@ -299,8 +299,8 @@ class Fixture(contextlib.ExitStack):
         self.switch = None
         return self
 
-    def create_file_system(self, name, file_system_type="ext4"):
-        file_system = LoopFileSystem(self.root / name, file_system_type)
+    def create_file_system(self, name, file_system_type="ext4", **options):
+        file_system = LoopFileSystem(self.root / name, file_system_type, **options)
         self.callback(file_system.unmount_image)
         return file_system
 

@@ -14,7 +14,7 @@ import time
 from collections.abc import Iterator
 
 from away_support import Internet, Relay, Site
-from checks import COMMON_CHECKS, describe_request
+from checks import COMMON_CHECKS, describe_request, is_failure
 from history import Event, Recorder, find_faults, run_check, select_events
 from household import wait_for_convergence, wait_until
 from network_support import Fixture
@@ -56,16 +56,19 @@ class Scenario:
             nas.run_cli("relay", "add", relay.url)
         self.devices = [nas, home.start_device("desktop", nas), hotel.start_device("laptop", nas),
                         campus.start_device("student", nas)]
-        self.members = [Member(recorder, device, fixture.root) for device in self.devices]
+        self.create_volumes(fixture)
+        for site in home, hotel, campus:
+            site.limit_uplink(UPLINK_MBIT)
+        self.home_addresses = itertools.cycle(f"203.0.113.{number}" for number in range(100, 200))
+
+    def create_volumes(self, fixture: Fixture) -> None:
+        self.members = [Member(self.recorder, device, fixture.root) for device in self.devices]
         self.members[0].create_files("slots", SLOT_COUNT)
         self.files = {(reader, owner): VersionedFile(owner, f"for-{reader.name}.bin")
                       for reader, owner in itertools.permutations(self.members, 2)}
         for member in self.members:
             member.device.add_volume(member.volume)
         wait_for_convergence(*self.devices)
-        for site in home, hotel, campus:
-            site.limit_uplink(UPLINK_MBIT)
-        self.home_addresses = itertools.cycle(f"203.0.113.{number}" for number in range(100, 200))
 
     def start_load(self) -> None:
         for member in self.members:
@@ -108,7 +111,10 @@ class Scenario:
                 self.internet.hotel.set_rules(filter_rule="drop")
                 undo.callback(self.internet.hotel.set_rules)
             time.sleep(generator.uniform(8, 15))
-        with self.recorder.record_event("recovery", fault=name) as event:
+        self.record_recovery(name)
+
+    def record_recovery(self, fault_name: str) -> None:
+        with self.recorder.record_event("recovery", fault=fault_name) as event:
             event["is_recovered"] = self.wait_for_reads()
 
     def wait_for_reads(self) -> bool:
@@ -123,9 +129,7 @@ class Scenario:
 def run_scenario(fixture: Fixture, recorder: Recorder, arguments: argparse.Namespace) -> None:
     scenario = Scenario(fixture, recorder)
     scenario.start_load()
-    names = itertools.cycle(random.Random(arguments.seed).sample(arguments.faults, len(arguments.faults)))
-    if arguments.faults:
-        recorder.start_loop("faults", lambda generator: scenario.inject_fault(next(names), generator), 1)
+    recorder.start_faults("routes", arguments.faults, scenario.inject_fault, 1)
     recorder.stop_load(arguments.seconds)
     record_convergence(recorder, scenario.members)
 
@@ -133,6 +137,8 @@ def run_scenario(fixture: Fixture, recorder: Recorder, arguments: argparse.Names
 def can_disconnect(fault: Event, clients: set[str]) -> bool:
     if fault["fault"] in RELAY_FAULTS:
         return False
+    if fault.get("is_on_only_route") and "laptop" in clients:
+        return True
     if fault["fault"].endswith("_device"):
         return fault["target"] in clients
     return "laptop" in clients if fault["fault"] == "cut_off_hotel" else bool(clients - {"nas", "desktop"})
@@ -166,7 +172,7 @@ def check_deadlines(events: list[Event]) -> Iterator[str]:
                 fault["target"] == request["client"] for fault in find_faults(events, request, 1)):
             continue
         start, end = request.get("longest_wait", (request["start"], request["end"]))
-        is_refused = "error" in request
+        is_refused = is_failure(request)
         if (is_refused and request["kind"] != "read") or end - start > REFUSAL_DEADLINE_S + (
                 0 if is_refused else CONGESTION_SLACK_S):
             yield f"{describe_request(request)} waited {end - start:.1f} s from {start} s for " \
@@ -179,5 +185,7 @@ def check_recoveries(events: list[Event]) -> Iterator[str]:
         yield f"reads still failed {RECOVERY_SLACK_S} s after {recovery['fault']} ended at {recovery['start']} s"
 
 
+CHECKS = [*COMMON_CHECKS, check_read_failures, check_deadlines, check_recoveries]
+
 if __name__ == "__main__":
-    run_check(__doc__, run_scenario, FAULTS, [*COMMON_CHECKS, check_read_failures, check_deadlines, check_recoveries])
+    run_check(__doc__, run_scenario, FAULTS, CHECKS)

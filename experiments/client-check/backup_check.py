@@ -2,7 +2,8 @@
 """Checks that uploads and backups survive power losses and a full disk of their host.
 
 Two camera apps upload by WebDAV, one of them through another member. A computer uploads through the API, and a phone,
-whose browser is often killed, through the page. The laptop's annotated documents are backed up while they change. At
+whose browser is often killed, through the page. Three more apps compete for one quota, which keeps growing.
+The laptop's annotated documents are backed up while they change. At
 the end most of them are overwritten, the laptop is retired, and the host loses power again. Then every acknowledged
 upload and every copied state must come back.
 """
@@ -11,6 +12,7 @@ import argparse
 import base64
 import contextlib
 import datetime
+import functools
 import http.client
 import itertools
 import json
@@ -21,25 +23,35 @@ import signal
 import ssl
 import time
 import urllib.parse
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from checks import UNKNOWN_OUTCOMES, describe_request
-from core_support import fill_disk
+from checks import describe_request, is_refused
 from history import Event, Recorder, find_faults, run_check, select_events
 from household import wait_for_convergence, wait_until
 from network_support import Device, Fixture, simulate_power_loss
 from phone_support import ELEMENT_KEY, HOST_NAME, Phone, find_free_port, list_descendants, send_signal
-from workload import REQUEST_TIMEOUT_S, RequestFailure, generate_content, hash_content, record_request, request_json
+from workload import (
+    REQUEST_TIMEOUT_S,
+    RequestFailure,
+    block_disk,
+    generate_content,
+    hash_content,
+    occupy_disk,
+    record_request,
+    request_json,
+)
 
-FAULTS = ["power_loss", "full_disk", "kill_host", "freeze_host", "kill_forwarder", "kill_source"]
+FAULTS = ["power_loss", "full_disk", "kill_host", "freeze_host", "kill_forwarder", "kill_source", "block_data_disk",
+          "block_state_disk", "restore_host", "cut_off_host"]
 FAMILY, VAULT, DOCUMENTS = "/Devices/nas/family", "/Devices/nas/vault", "/Devices/laptop/docs"
 DOCUMENT_COUNT = 200
 DRAFT_NAMES = ["a", "A", "b.txt", "B.TXT", "caf\u00e9", "cafe\u0301", "what?", "what_", "end. ", "x" * 250, "x" * 251]
 UPLOAD_SIZES = [0, 300, 40_000, 40_000, 300_000, 2_500_000]
-# A forwarding member cannot know whether the host has committed.
-UNKNOWN_UPLOAD_OUTCOMES = (*UNKNOWN_OUTCOMES, "owner_unreachable")
 RECOVERY_SLACK_S = 20
+QUOTA_BLOCK_BYTES, QUOTA_STEP_BYTES = 4096, 400 * 4096
+QUOTA_UPLOAD_SIZES = [1, 4097, 150_000, 600_000]
+QUOTA_PROPAGATION_S = 3
 
 
 def send_upload(connection: http.client.HTTPConnection, target: str, authorization: str, content: bytes) -> bytes:
@@ -82,6 +94,8 @@ class Scenario:
         self.tokens = {device: device.call_api("POST", "lan/clients", {
             "name": f"camera-{device.name}", "upload": f"{FAMILY}/camera-{device.name}"})["token"]
             for device in self.lan_ports}
+        self.quotas = itertools.count(QUOTA_STEP_BYTES, QUOTA_STEP_BYTES)
+        self.raise_quota()
         self.desktop.call_api("POST", "uploads/directories", path=f"{FAMILY}/computer")
         wait_for_convergence(self.nas, self.desktop, self.laptop)
         self.phone = fixture.enter_context(
@@ -89,6 +103,16 @@ class Scenario:
         self.phone.start_browser()
         self.phone.pair_with_device(upload=f"{FAMILY}/phone")
         self.copied_times: list[str] = []
+        wait_for_convergence(self.nas, self.desktop, self.laptop)
+        self.nas.kill_process()
+        shutil.copytree(self.nas.home, self.root / "nas-backup")
+        self.nas.start_process()
+        wait_for_convergence(self.nas, self.desktop, self.laptop)
+
+    def raise_quota(self) -> None:
+        with record_request(self.recorder, "quota", client="desktop", byte_count=next(self.quotas)) as event:
+            self.limited_token = request_json(self.desktop, "POST", "lan/clients", {
+                "name": "limited", "upload": f"{FAMILY}/limited", "quota": str(event["byte_count"])})["token"]
 
     def get_tree_path(self, path: Path) -> str:
         return f"{DOCUMENTS}/{path.relative_to(self.root / 'docs')}"
@@ -128,6 +152,9 @@ class Scenario:
             self.recorder.start_loop(f"camera-{device.name}",
                                      lambda generator, device=device: self.upload_file(generator, device), 0.7)
         self.recorder.start_loop("computer", lambda generator: self.upload_file(generator, None), 0.7)
+        for index in range(3):
+            self.recorder.start_loop(f"limited{index}", functools.partial(self.upload_limited_file, index), 0.7)
+        self.recorder.start_loop("quota", lambda _: self.raise_quota(), 8)
         self.recorder.start_loop("phone", self.upload_from_page, 2)
         self.recorder.start_loop("documents", lambda generator: self.copy_documents(generator, 5), 4)
 
@@ -139,12 +166,7 @@ class Scenario:
         with record_request(self.recorder, "upload", client=client, path=f"{FAMILY}/{client}/{name}",
                             digest=hash_content(content), size=len(content)) as event:
             if lan_device:
-                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-                context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-                connection = http.client.HTTPSConnection(
-                    "127.0.0.1", self.lan_ports[lan_device], context=context, timeout=REQUEST_TIMEOUT_S)
-                password = base64.b64encode(f"user:{self.tokens[lan_device]}".encode()).decode()
-                send_upload(connection, f"/dav{event['path']}", f"Basic {password}", content)
+                self.put_by_webdav(lan_device, self.tokens[lan_device], event["path"], content)
             else:
                 query = urllib.parse.urlencode({"directory": f"{FAMILY}/{client}", "name": name})
                 connection = http.client.HTTPConnection(
@@ -154,6 +176,22 @@ class Scenario:
         if "error" not in event:
             with contextlib.suppress(RequestFailure):
                 self.tag_file(event["path"], f"upload-{number}")
+
+    def upload_limited_file(self, app_index: int, generator: random.Random) -> None:
+        """A third of the uploads replace a file, whose version still counts."""
+        number = next(self.numbers)
+        name = f"again{app_index}.jpg" if generator.random() < 0.3 else f"IMG_{number}.jpg"
+        content = str(number).encode() + generate_content(str(number), generator.choice(QUOTA_UPLOAD_SIZES))
+        with record_request(self.recorder, "upload", client="limited", path=f"{FAMILY}/limited/{name}",
+                            digest=hash_content(content), size=len(content)) as event:
+            self.put_by_webdav(self.desktop, self.limited_token, event["path"], content)
+
+    def put_by_webdav(self, device: Device, token: str, path: str, content: bytes) -> None:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        connection = http.client.HTTPSConnection(
+            "127.0.0.1", self.lan_ports[device], context=context, timeout=REQUEST_TIMEOUT_S)
+        send_upload(connection, f"/dav{path}", f"Basic {base64.b64encode(f'user:{token}'.encode()).decode()}", content)
 
     def pick_files(self, paths: list[Path]) -> None:
         self.phone.load_page(f"#/files?path={FAMILY}/phone")
@@ -211,18 +249,22 @@ class Scenario:
         device = {"kill_forwarder": self.desktop, "kill_source": self.laptop}.get(name, self.nas)
         with self.recorder.record_event("fault", fault=name, target=device.name), contextlib.ExitStack() as undo:
             if name == "full_disk":
-                filler = self.root / "data/filler"
-                fill_disk(filler.parent)
-                undo.callback(filler.unlink)
-                with filler.open("r+b") as file:
-                    file.truncate(filler.stat().st_size - generator.choice([0, 1_000_000]))
+                undo.enter_context(occupy_disk(self.root / "data", generator.choice([0, 1_000_000, 2_000_000])))
+            elif name.startswith("block_"):
+                undo.enter_context(block_disk(self.root / ("data" if name == "block_data_disk" else "system")))
+            elif name == "cut_off_host":
+                device.call_api("POST", "sync/pause")
+                undo.callback(device.call_api, "POST", "sync/resume")
             elif name == "freeze_host":
                 device.process.send_signal(signal.SIGSTOP)
                 undo.callback(device.process.send_signal, signal.SIGCONT)
             else:
                 simulate_power_loss(self.file_systems if name == "power_loss" else [], [device])
                 undo.callback(device.start_process)
-            time.sleep(generator.uniform(5, 12) if name in ("full_disk", "freeze_host") else 1)
+                if name == "restore_host":
+                    shutil.rmtree(device.home)
+                    shutil.copytree(self.root / "nas-backup", device.home)
+            time.sleep(generator.uniform(5, 12) if device.process.poll() is None else 1)
 
     def record_entry(self, path: str) -> None:
         with record_request(self.recorder, "final_entry", client="desktop", path=path) as event:
@@ -257,11 +299,14 @@ class Scenario:
 def run_scenario(fixture: Fixture, recorder: Recorder, arguments: argparse.Namespace) -> None:
     scenario, generator = Scenario(fixture, recorder), random.Random(arguments.seed)
     scenario.start_load()
-    names = itertools.cycle(generator.sample(arguments.faults, len(arguments.faults)))
-    if arguments.faults:
-        recorder.start_loop("faults", lambda generator: scenario.inject_fault(next(names), generator), 10)
+    recorder.start_faults("devices", arguments.faults, scenario.inject_fault, 10)
     recorder.stop_load(arguments.seconds)
     scenario.record_final_state(generator)
+
+
+def may_be_stored(upload: Event) -> bool:
+    """A forwarding member that reports an unreachable host cannot know whether that has committed."""
+    return not is_refused(upload) or upload["error"] == "owner_unreachable"
 
 
 def check_uploads(events: list[Event]) -> Iterator[str]:
@@ -269,7 +314,7 @@ def check_uploads(events: list[Event]) -> Iterator[str]:
     uploads = select_events(events, "upload")
     entries = {entry["path"]: entry for entry in select_events(events, "final_entry")}
     stored_digests = set(select_events(events, "final_disk")[0]["files"].values())
-    possible = [upload for upload in uploads if upload.get("error") in (None, *UNKNOWN_UPLOAD_OUTCOMES)]
+    possible = list(filter(may_be_stored, uploads))
     for upload in select_events(uploads, "upload", error=None):
         allowed_digests = {other["digest"] for other in possible if other["path"] == upload["path"] and (
             other is upload or (upload["client"] != "computer" and other["start"] > upload["start"]))}
@@ -280,6 +325,9 @@ def check_uploads(events: list[Event]) -> Iterator[str]:
     for path, entry in entries.items():
         if path.startswith(FAMILY) and entry.get("digest") not in {upload["digest"] for upload in possible}:
             yield f"{path} is listed, but partial, refused or unreadable: {entry}"
+    for upload in uploads:
+        if upload["digest"] in stored_digests - {other["digest"] for other in possible}:
+            yield f"the refused {describe_request(upload)} is on the disk"
     for path in entries.keys() - {upload["path"] for upload in uploads}:
         if path.startswith(f"{FAMILY}/phone/"):
             yield f"{path} is a second copy of a photo that was picked again"
@@ -288,10 +336,34 @@ def check_uploads(events: list[Event]) -> Iterator[str]:
             yield f"{describe_request(tag)}: {tag['path']} has lost {tag['tag']}"
 
 
+def check_quotas(events: list[Event]) -> Iterator[str]:
+    """The acknowledged uploads and their versions never exceed the quota, and one that fits is not refused."""
+    uploads, quotas = select_events(events, "upload", client="limited"), select_events(events, "quota")
+
+    def sum_blocks(selected: Iterable[Event]) -> int:
+        return sum(-(-upload["size"] // QUOTA_BLOCK_BYTES) * QUOTA_BLOCK_BYTES for upload in selected)
+
+    for upload in uploads:
+        if "error" not in upload:
+            used_bytes = sum_blocks(other for other in select_events(uploads, "upload", error=None)
+                                    if other["end"] <= upload["end"])
+            quota_bytes = max(quota["byte_count"] for quota in quotas if quota["start"] <= upload["end"])
+            if used_bytes > quota_bytes:
+                yield f"{describe_request(upload)} brought the directory to {used_bytes} of {quota_bytes} bytes"
+        elif upload["error"] == "quota_exceeded" and not find_faults(events, upload, QUOTA_PROPAGATION_S * 2):
+            used_bytes = sum_blocks(other for other in uploads if other["start"] <= upload["end"] and (
+                may_be_stored(other) or other["end"] >= upload["start"]))
+            quota_bytes = max((quota["byte_count"] for quota in quotas if "error" not in quota
+                               and quota["end"] + QUOTA_PROPAGATION_S < upload["start"]), default=0)
+            if used_bytes <= quota_bytes:
+                yield f"{describe_request(upload)} needed at most {used_bytes} of {quota_bytes} bytes"
+
+
 def check_refusals(events: list[Event]) -> Iterator[str]:
     """An upload or a backup fails only near a fault, and never with an internal error."""
     for request in select_events(events, "upload") + select_events(events, "copy"):
-        if "error" in request and (
+        is_over_quota = (request["client"], request.get("error")) == ("limited", "quota_exceeded")
+        if "error" in request and not is_over_quota and (
                 request["error"] == "internal_error" or not find_faults(events, request, RECOVERY_SLACK_S)):
             yield describe_request(request)
 
@@ -314,4 +386,4 @@ def check_backups(events: list[Event]) -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    run_check(__doc__, run_scenario, FAULTS, [check_uploads, check_refusals, check_backups])
+    run_check(__doc__, run_scenario, FAULTS, [check_uploads, check_quotas, check_refusals, check_backups])

@@ -4,10 +4,23 @@ import bisect
 import collections
 from collections.abc import Iterator
 
-from history import Event, find_faults, select_events
+from history import Event, select_events
 from workload import MAX_VERSIONS
 
-UNKNOWN_OUTCOMES = ("no_response", "unreachable", "storage_failure", "internal_error")
+
+def is_outcome_unknown(request: Event) -> bool:
+    return request.get("error") in ("no_response", "unreachable", "internal_error") or (
+        request.get("error") == "storage_failure" and "unknown" in request["detail"])
+
+
+def is_refused(request: Event) -> bool:
+    return "error" in request and not is_outcome_unknown(request)
+
+
+def is_failure(request: Event) -> bool:
+    """Returns whether `request` got an error other than the one that it was made for."""
+    return "error" in request and not (
+        request.get("is_invalid") and request["error"] in ("invalid_request", "edit_conflict"))
 
 
 def is_visible(listing: Event, writer: str, step: int) -> bool:
@@ -30,13 +43,22 @@ def describe_request(event: Event) -> str:
 
 
 def check_survival(events: list[Event]) -> Iterator[str]:
-    """P1: every final state has each acknowledged write, and no refused one."""
+    """P1: every final state has each acknowledged write."""
     for final in select_listings(select_events(events, "final")):
-        for write in select_events(events, "write"):
-            is_listed = is_visible(final, write["client"], write["step"])
-            if write.get("error") not in UNKNOWN_OUTCOMES and is_listed == ("error" in write):
-                yield f"{final['client']} {'has' if is_listed else 'lacks'} step {write['step']}: " \
-                      f"{describe_request(write)}"
+        for write in select_events(events, "write", error=None):
+            if not is_visible(final, write["client"], write["step"]):
+                yield f"{final['client']} lacks step {write['step']}: {describe_request(write)}"
+
+
+def check_refused_writes(events: list[Event]) -> Iterator[str]:
+    """A request with an invalid edit is refused, and no listing of any client ever shows a refused write."""
+    listings = select_listings(events)
+    for write in select_events(events, "write"):
+        if write.get("is_invalid") and "error" not in write:
+            yield f"the invalid {describe_request(write)} was acknowledged"
+        elif write.get("is_invalid") or is_refused(write):
+            if listing := next((each for each in listings if is_visible(each, write["client"], write["step"])), None):
+                yield f"{describe_request(listing)} has step {write['step']} of the refused {describe_request(write)}"
 
 
 def check_prefixes(events: list[Event]) -> Iterator[str]:
@@ -49,13 +71,17 @@ def check_prefixes(events: list[Event]) -> Iterator[str]:
 
 
 def check_monotonicity(events: list[Event]) -> Iterator[str]:
-    """P3: a client sees its own writes and all that it has seen, unless it is a device that was restored since."""
+    """P3: a client sees its own writes and all that it has seen, unless it is a device that was restored since.
+
+    After each waiver, a phone may lose the other phones' steps once: no member has them until those send them again.
+    """
     observations = collections.defaultdict(list)
     for event in sorted(events, key=lambda event: event["end"]):
         if "steps" in event or (event["kind"] in ("write", "rollback") and "error" not in event):
             observations[event["client"]].append(event)
     for client, history in observations.items():
         end_times, seen_steps, position = [event["end"] for event in history], set(), 0
+        waivers = select_events(events, "waiver", client=client)
         for listing in sorted(select_listings(history), key=lambda event: event["start"]):
             end_position = bisect.bisect_left(end_times, listing["start"])
             for event in history[position:end_position]:
@@ -64,13 +90,13 @@ def check_monotonicity(events: list[Event]) -> Iterator[str]:
                 else:
                     seen_steps |= list_visible_steps(event) if "steps" in event else {(client, event["step"])}
             position = end_position
-            if client.startswith("phone") and any(
-                    fault["fault"] == "restore_unsynced_member" for fault in find_faults(events, listing, 60)):
-                # No member has the other phones' latest edits until those send them again.
-                seen_steps = {step for step in seen_steps if step[0] == client or not step[0].startswith("phone")}
             if lost_steps := seen_steps - list_visible_steps(listing):
-                yield f"{describe_request(listing)} lacks {len(lost_steps)} steps, such as {sorted(lost_steps)[:4]}"
                 seen_steps -= lost_steps
+                waiver = next((each for each in waivers if each["start"] <= listing["end"] <= each["end"] + 60), None)
+                if waiver and all(writer != client and writer.startswith("phone") for writer, _ in lost_steps):
+                    waivers.remove(waiver)
+                else:
+                    yield f"{describe_request(listing)} lacks {len(lost_steps)} steps, such as {sorted(lost_steps)[:4]}"
 
 
 def check_content(events: list[Event]) -> Iterator[str]:
@@ -99,4 +125,5 @@ def check_convergence(events: list[Event]) -> Iterator[str]:
             yield f"{final['client']} and {finals[0]['client']} differ in {sorted(dict(differences))[:5]}"
 
 
-COMMON_CHECKS = [check_survival, check_prefixes, check_monotonicity, check_content, check_convergence]
+COMMON_CHECKS = [check_survival, check_refused_writes, check_prefixes, check_monotonicity, check_content,
+                 check_convergence]

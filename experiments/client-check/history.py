@@ -3,6 +3,7 @@
 import argparse
 import collections
 import contextlib
+import itertools
 import json
 import random
 import shutil
@@ -61,6 +62,13 @@ class Recorder:
 
         self.threads.append(threading.Thread(target=run_loop, name=name, daemon=True))
         self.threads[-1].start()
+
+    def start_faults(self, name: str, fault_names: Sequence[str], inject_fault: Callable[[str, random.Random], None],
+                     mean_gap_s: float) -> None:
+        """Injects `fault_names` one at a time, in a random order that repeats."""
+        if fault_names:
+            names = itertools.cycle(random.Random(f"{self.seed} {name}").sample(fault_names, len(fault_names)))
+            self.start_loop(f"faults of {name}", lambda generator: inject_fault(next(names), generator), mean_gap_s)
 
     def stop_load(self, delay_s: float) -> None:
         self.stop_event.wait(delay_s)

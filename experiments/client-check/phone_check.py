@@ -7,6 +7,7 @@ has one fault at a time, and so has the set of members.
 
 import argparse
 import contextlib
+import functools
 import itertools
 import random
 import shutil
@@ -14,21 +15,33 @@ import signal
 import time
 from collections.abc import Iterator
 
-from checks import COMMON_CHECKS, UNKNOWN_OUTCOMES, describe_request, is_visible, select_listings
+from checks import COMMON_CHECKS, describe_request, is_refused, is_visible, select_listings
 from history import Event, Recorder, find_faults, run_check, select_events
 from household import wait_for_convergence, wait_until
 from network_support import Fixture
 from phone_client import NOTE_DIRECTORY, PhoneClient
-from phone_support import HOST_NAME, find_free_port, require_condition, send_signal
-from workload import SLOT_COUNT, Member, VersionedFile, record_convergence
+from phone_support import HOST_NAME, find_free_port, send_signal
+from workload import (
+    SLOT_COUNT,
+    Member,
+    VersionedFile,
+    block_disk,
+    occupy_disk,
+    record_convergence,
+    wait_for_replication,
+)
 
-PHONE_FAULTS = ["kill_phone", "freeze_phone", "disconnect_phone", "stall_phone", "slow_phone", "fill_storage",
-                "damage_storage"]
-MEMBER_FAULTS = ["kill_member", "freeze_member", "pause_member", "restore_member", "restore_unsynced_member", "backlog"]
+PHONE_FAULTS = ["kill_phone", "freeze_phone", "disconnect_phone", "stall_phone", "slow_phone", "interrupt_deltas",
+                "fill_storage", "damage_storage"]
+MEMBER_FAULTS = ["kill_member", "freeze_member", "pause_member", "restore_member", "restore_unsynced_member", "backlog",
+                 "fill_member_disk", "block_member_disk"]
 PAIRED_MEMBERS = {"phone1": "nas", "phone2": "nas", "phone3": "desktop"}
 # The page polls the status every 1.5 s, with a timeout of 5 s.
 STATUS_SLACK_S = 10
 LISTING_DEADLINE_S = 10
+# A phone stores rows in blocks of this many IDs.
+BLOCK_ROW_COUNT = 8192
+SLOT_BLOCK_COUNT = 3
 DELETE_VALUE_SCRIPT = """
 const database = modules["offline/database.js"], keys = [...(await database.readKeys("chunks"))];
 const key = keys[Math.floor(arguments[0] * keys.length)];
@@ -39,11 +52,11 @@ if (key) await database.deleteValues("chunks", [key]);
 class Scenario:
     def __init__(self, fixture: Fixture, recorder: Recorder) -> None:
         self.recorder, self.root, self.backlog_numbers = recorder, fixture.root, itertools.count()
-        nas = fixture.start_device("nas")
-        devices = [nas, *(fixture.start_device(name, nas) for name in ("desktop", "laptop"))]
+        state_disks = {name: fixture.create_file_system(f"{name}-state").mount_point for name in ("nas", "desktop")}
+        nas = fixture.start_device("nas", home=state_disks["nas"] / "home")
+        devices = [nas, fixture.start_device("desktop", nas, home=state_disks["desktop"] / "home"),
+                   fixture.start_device("laptop", nas)]
         self.members = {device.name: Member(recorder, device, fixture.root) for device in devices}
-        self.members["nas"].create_files("slots", SLOT_COUNT)
-        self.members["laptop"].create_files("archive", 9000)
         (self.members["nas"].volume / "notes").mkdir()
         for name in "shared", *PAIRED_MEMBERS:
             (self.members["nas"].volume / "notes" / name).write_text(name)
@@ -54,6 +67,7 @@ class Scenario:
             member.device.add_volume(member.volume)
             member.device.call_api("PUT", "lan",
                                    {"listen": f"127.0.0.1:{lan_ports[name]}", "names": [f"{name}.{HOST_NAME}"]})
+        self.create_slots(self.members["nas"])
         wait_for_convergence(*devices)
         self.phones = []
         for name, member_name in PAIRED_MEMBERS.items():
@@ -69,22 +83,27 @@ class Scenario:
             member.device.start_process()
         wait_for_convergence(*devices)
 
+    def create_slots(self, owner: Member) -> None:
+        """Spreads the slots over several blocks, so that a listing of a partly applied delta has no prefix."""
+        (owner.volume / "slots").mkdir()
+        for block_index in range(SLOT_BLOCK_COUNT):
+            if block_index:
+                owner.create_files(f"archive{block_index}", BLOCK_ROW_COUNT)
+                owner.device.rescan_volumes()
+            for index in range(block_index, SLOT_COUNT, SLOT_BLOCK_COUNT):
+                (owner.volume / f"slots/{index:05}.txt").write_text(f"slot {index}")
+            owner.device.rescan_volumes()
+
     def start_load(self, fault_names: list[str]) -> None:
         for member in self.members.values():
             member.start_clients()
         self.recorder.start_loop("rewriter", self.rewrite_file, 2)
         for phone in self.phones:
             self.recorder.start_loop(phone.name, phone.run_step, 0.2)
-            self.start_faults(phone.name, [name for name in fault_names if name in PHONE_FAULTS],
-                              lambda name, generator, phone=phone: self.inject_phone_fault(phone, name, generator))
-        self.start_faults("members", [name for name in fault_names if name in MEMBER_FAULTS], self.inject_member_fault)
-
-    def start_faults(self, target_name: str, fault_names: list[str], inject_fault) -> None:
-        if fault_names:
-            order = random.Random(f"{self.recorder.seed} {target_name}").sample(fault_names, len(fault_names))
-            names = itertools.cycle(order)
-            self.recorder.start_loop(f"faults of {target_name}",
-                                     lambda generator: inject_fault(next(names), generator), 8)
+            self.recorder.start_faults(phone.name, [name for name in fault_names if name in PHONE_FAULTS],
+                                       functools.partial(self.inject_phone_fault, phone), 8)
+        self.recorder.start_faults("members", [name for name in fault_names if name in MEMBER_FAULTS],
+                                   self.inject_member_fault, 8)
 
     def rewrite_file(self, generator: random.Random) -> None:
         file = generator.choice(self.files)
@@ -116,6 +135,11 @@ class Scenario:
                     for proxy in phone.proxies.values():
                         proxy.bytes_per_second = rate
                     time.sleep(duration_s if rate else 0)
+            elif name == "interrupt_deltas":
+                for _ in range(int(duration_s * 2)):
+                    with phone.disconnect_network():
+                        time.sleep(0.02)
+                    time.sleep(generator.uniform(0.05, 1))
             elif name == "fill_storage":
                 origin = phone.browser.page_url.partition("/b/")[0]
                 # Chromium caches the free space of a database, but not across a restart.
@@ -138,6 +162,8 @@ class Scenario:
             elif name == "freeze_member":
                 device.process.send_signal(signal.SIGSTOP)
                 undo.callback(device.process.send_signal, signal.SIGCONT)
+            elif name in ("fill_member_disk", "block_member_disk"):
+                undo.enter_context((occupy_disk if name == "fill_member_disk" else block_disk)(device.home.parent))
             elif name == "pause_member":
                 device.call_api("POST", "sync/pause")
                 undo.callback(device.call_api, "POST", "sync/resume")
@@ -148,25 +174,12 @@ class Scenario:
                     for phone in self.phones:
                         undo.enter_context(phone.disconnect_network(member.name))
                 time.sleep(1)
-                self.wait_for_replication(member)
+                wait_for_replication(device, [other.device for other in self.members.values()])
                 if name == "restore_unsynced_member":
                     device.call_api("POST", "sync/pause")
                 else:
                     device.kill_process()
             time.sleep(duration_s)
-
-    def wait_for_replication(self, source: Member) -> None:
-        """Waits until the other members have all that `source` has now."""
-        source.device.get_status()
-        token = source.device.session_token
-
-        def has_changes(member: Member) -> bool:
-            with contextlib.closing(member.device.open_api_connection()) as connection:
-                connection.request("GET", "/v1/list?path=/", headers={
-                    "Authorization": f"Bearer {member.device.api['token']}", "Hometree-Session": token})
-                return connection.getresponse().status == 200
-
-        require_condition(lambda: all(map(has_changes, self.members.values())), f"the changes of {source.name}")
 
     def restore_member(self, member: Member) -> None:
         member.device.kill_process()
@@ -196,7 +209,7 @@ def check_notes(events: list[Event]) -> Iterator[str]:
     """P1, A2: a saved note is current, a conflict, or the base of an edit. One phone's edits never conflict."""
     for final in select_events(events, "final_note"):
         notes = select_events(events, "note", path=final["path"])
-        possible = [note for note in notes if note.get("error") in (None, *UNKNOWN_OUTCOMES)]
+        possible = [note for note in notes if not is_refused(note)]
         kept_values = {final["value"], *final["losers"]} - {None}
         saved_values = {note["value"] for note in possible if "error" not in note}
         if lost_values := saved_values - kept_values - {note["base"] for note in possible}:
@@ -229,6 +242,10 @@ def check_claims(events: list[Event]) -> Iterator[str]:
     for trip in select_events(events, "trip"):
         if trip.get("bad_files"):
             yield f"{describe_request(trip)} was ready without {trip['bad_files']}"
+    for waiver in select_events(events, "waiver"):
+        if not any(fault["start"] < waiver["start"] for fault in select_events(
+                events, "fault", fault="restore_unsynced_member")):
+            yield f"the page reported lost changes before any were lost: {describe_request(waiver)}"
     writes = [write for write in select_events(events, "write", error=None) if write["client"] not in PAIRED_MEMBERS]
     for listing in select_listings(select_events(events, "list", is_up_to_date=True)):
         faults = find_faults(events, listing, 2)

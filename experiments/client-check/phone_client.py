@@ -42,6 +42,11 @@ const stateBefore = getText("#sync-state");
 const { entries } = await getJson("list", { path: arguments[0], limit: 10000, annotations: true });
 return { entries, isUpToDate: [stateBefore, getText("#sync-state")].every((state) => state === "Up to date") };
 """
+WAIVER_SCRIPT = """
+const button = [...document.querySelectorAll("#banner button")].find((b) => b.textContent === "Continue without them");
+if (arguments[0]) button?.click();
+return Boolean(button);
+"""
 TRIP_SCRIPT = """
 const isReady = () => getText("#readiness").includes("Ready for your trip");
 if (!isReady()) return null;
@@ -124,6 +129,16 @@ class PhoneClient:
             action = generator.choice([self.write_step] * 3 + [self.list_steps] * 4 + [self.write_note, self.read_file])
             with self.tab_lock, contextlib.suppress(RequestFailure):
                 action(generator.randrange(2), generator)
+                if generator.random() < 0.2:
+                    self.waive_lost_changes()
+
+    def waive_lost_changes(self) -> None:
+        """Presses the button that a page shows once no member has a change that it has stored."""
+        for tab_index in range(2):
+            if self.run_script(tab_index, WAIVER_SCRIPT, False):
+                with self.recorder.record_event("waiver", client=self.name):
+                    self.run_script(tab_index, WAIVER_SCRIPT, True)
+                return
 
     def write_step(self, tab_index: int, generator: random.Random) -> None:
         path = f"{SLOT_DIRECTORY}/{generator.randrange(10):05}.txt"
@@ -163,6 +178,7 @@ class PhoneClient:
 
     def count_pending_edits(self) -> int:
         with self.tab_lock:
+            self.waive_lost_changes()
             return self.browser.count_pending_edits()
 
     def summarize_tree(self) -> dict[str, str]:
@@ -171,6 +187,7 @@ class PhoneClient:
     def record_final_state(self) -> None:
         """Waits until the page claims to be ready, and then lists what survives a kill without a network."""
         def is_ready() -> bool:
+            self.waive_lost_changes()
             texts = self.run_script(0, "return [getText('#sync-state'), getText('#readiness h2')]")
             return texts == ["Up to date", "Ready for your trip"]
 

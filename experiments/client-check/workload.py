@@ -10,15 +10,18 @@ import hashlib
 import http.client
 import itertools
 import json
+import os
 import random
 import threading
+import time
 import urllib.parse
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
+from core_support import fill_disk
 from history import Event, Recorder
 from household import wait_until
-from network_support import Device
+from network_support import Device, run_command
 
 SLOT_DIRECTORY = "/Devices/nas/disk/slots"
 SLOT_COUNT = 100
@@ -42,15 +45,63 @@ def record_request(recorder: Recorder, kind: str, **fields: object) -> Iterator[
             event["error"], event["detail"] = failure.args
 
 
-def request_json(device: Device, method: str, route: str, body: object = None, **query: object) -> dict:
+def request_json(device: Device, /, method: str, route: str, body: object = None, session: str | None = None,
+                 **query: object) -> dict:
+    """Sends the token `session`, and adds the response's token to the result as `session`."""
+    headers = {"Authorization": f"Bearer {device.api['token']}", **({"Hometree-Session": session} if session else {})}
     try:
-        status, content = device.send_request(method, route, body, timeout_s=REQUEST_TIMEOUT_S, **query)
+        with contextlib.closing(device.open_api_connection(REQUEST_TIMEOUT_S)) as connection:
+            connection.request(method, f"/v1/{route}?{urllib.parse.urlencode(query, quote_via=urllib.parse.quote)}",
+                               None if body is None else json.dumps(body), headers)
+            response = connection.getresponse()
+            result = json.loads(response.read())
     except (OSError, http.client.HTTPException) as error:
         raise RequestFailure("no_response", repr(error)) from error
-    result = json.loads(content)
-    if status >= 300:
+    if response.status >= 300:
         raise RequestFailure(result["code"], result["detail"])
-    return result
+    return {**result, "session": response.getheader("Hometree-Session")}
+
+
+def repeat_request(device: Device, /, method: str, route: str, body: object = None, **query: object) -> dict:
+    """Repeats a request of the set-up or of a fault until it succeeds."""
+    deadline = time.monotonic() + 2 * CONVERGENCE_TIMEOUT_S
+    while True:
+        try:
+            return request_json(device, method, route, body, **query)
+        except RequestFailure:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.2)
+
+
+def wait_for_replication(source: Device, devices: Iterable[Device]) -> None:
+    """Waits until `devices` have all that `source` has now."""
+    session = repeat_request(source, "GET", "list", path="/")["session"]
+    for device in devices:
+        repeat_request(device, "GET", "list", session=session, path="/")
+
+
+@contextlib.contextmanager
+def occupy_disk(mount_point: Path, free_bytes: int = 0) -> Iterator[None]:
+    filler = mount_point / "filler"
+    fill_disk(mount_point)
+    os.truncate(filler, filler.stat().st_size - free_bytes)
+    try:
+        yield
+    finally:
+        filler.unlink()
+
+
+@contextlib.contextmanager
+def block_disk(mount_point: Path) -> Iterator[None]:
+    """Blocks every write to the image at `mount_point`. On any other path, fsfreeze would block the host's disk."""
+    if not mount_point.is_mount() or not mount_point.with_suffix(".img").is_file():
+        raise ValueError(f"mount_point {mount_point} is not a mounted image")
+    run_command("fsfreeze", "--freeze", mount_point)
+    try:
+        yield
+    finally:
+        run_command("fsfreeze", "--unfreeze", mount_point)
 
 
 def generate_content(path: str, size: int) -> bytes:
@@ -122,10 +173,15 @@ class Member:
         self.recorder.start_loop(f"{self.name} lister", lambda _: self.list_steps(), 0.4)
 
     def write_step(self, generator: random.Random) -> None:
-        step = next(self.steps)
-        with self.write_lock, record_request(self.recorder, "write", client=self.name, step=step):
-            edit = {"id": generator.choice(self.slot_ids), "add_tags": [f"{self.name}-{step}"]}
-            request_json(self.device, "POST", "edits", {"edits": [edit]})
+        """A tenth of the requests end with an edit that must be refused, and with it the tag."""
+        step, slot_id = next(self.steps), generator.choice(self.slot_ids)
+        edits = [{"id": slot_id, "add_tags": [f"{self.name}-{step}"]}]
+        if is_invalid := generator.random() < 0.1:
+            edits.append({"id": slot_id, **generator.choice([
+                {"set": {"rating": 6}}, {"set": {"note": "stale"}, "base_revisions": {"note": slot_id}}])})
+        with self.write_lock, record_request(self.recorder, "write", client=self.name, step=step,
+                                             is_invalid=is_invalid):
+            request_json(self.device, "POST", "edits", {"edits": edits})
 
     def list_steps(self) -> None:
         with record_request(self.recorder, "list", client=self.name) as event:
@@ -183,8 +239,8 @@ def record_convergence(recorder: Recorder, members: list[Member]) -> None:
     def read_state() -> object:
         with contextlib.suppress(RequestFailure):
             statuses = [request_json(member.device, "GET", "status") for member in members]
-            states = {(status["state"], status["scanning"], status["tree_digest"], member.device.session_token)
-                      for member, status in zip(members, statuses)}
+            states = {(status["state"], status["scanning"], status["tree_digest"], status["session"])
+                      for status in statuses}
             return len(states) == 1 and statuses[0]["state"] == "ready" and not statuses[0]["scanning"] and states
         return None
 
