@@ -15,6 +15,8 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
 WEB = "server/src/main/resources/hometree/web"
+TREE = "core/src/main/java/hometree/tree"
+RETENTION = "device/src/main/java/hometree/backup/Retention.java"
 
 
 @dataclass(frozen=True)
@@ -25,6 +27,7 @@ class Fault:
     scenario: str
     injected_faults: str
     expected_check: str
+    load_s: int = 60
 
 
 FAULTS = {
@@ -32,7 +35,7 @@ FAULTS = {
         f"{WEB}/offline/outbox.js", '  "already_exists",', '  "already_exists", "unreachable",',
         "phone", "disconnect_phone,kill_member", "check_survival"),
     "deliver-newest-edit-first": Fault(
-        f"{WEB}/offline/outbox.js", "edits.filter(isPending).entries()", "edits.filter(isPending).reverse().entries()",
+        f"{WEB}/offline/outbox.js", "lackedEdits.entries()", "lackedEdits.reverse().entries()",
         "phone", "disconnect_phone", "check_prefixes"),
     "list-without-pending-edits": Fault(
         f"{WEB}/offline/local-view.js", "selectLaterEdits(await readEdits(), manifest)", "[]",
@@ -54,6 +57,41 @@ FAULTS = {
     "restore-newest-version": Fault(
         "device/src/main/java/hometree/backup/Span.java", "fromMillis <= millis && (millis < toMillis || isOpen())",
         "isOpen()", "backup", "", "check_backups"),
+    "omit-versions-from-quota": Fault(
+        "device/src/main/java/hometree/upload/Quotas.java", "{versions.getUsage(directory)}", "{0}",
+        "backup", "", "check_quotas"),
+    "expire-while-suspended": Fault(
+        RETENTION, "ending == null || isSuspended", "ending == null", "drive", "", "check_restores"),
+    "expire-by-one-clock": Fault(
+        RETENTION, "Math.min(now.wallMillis(), getReferenceMillis(household))", "now.wallMillis()",
+        "drive", "", "check_expiry"),
+    "never-renew-mapping": Fault(
+        "device/src/main/java/hometree/transport/mapping/PortMapping.java", "router.getLeaseSeconds() / 2", "300",
+        "mapping", "restart_router", "check_recoveries", 100),
+    "apply-edits-separately": Fault(
+        "server/src/main/java/hometree/api/endpoint/EditEndpoints.java", "editsWithCopies.add(edit);",
+        "node.getTree().getEditor().applyEdits(List.of(edit));", "mapping", "", "check_refused_writes", 20),
+    "load-wrong-sums": Fault(
+        f"{TREE}/usage/SubtreeSumIndex.java", "new Sum(reader.readSignedVarint(),",
+        "new Sum(reader.readSignedVarint() + 1,", "index", "stop", "check_answers", 30),
+    "load-no-clutter": Fault(
+        f"{TREE}/clutter/ClutterIndex.java", " Bitmaps.decodeBitmap(reader.readBytes()));", " new RoaringBitmap());",
+        "index", "stop", "check_answers"),
+    "misplace-trigrams": Fault(
+        f"{TREE}/column/NameTrigrams.java", "|= 1L << wordIndex", "|= 1L << (wordIndex | 1)",
+        "index", "", "check_answers", 10),
+    "trust-damaged-pages": Fault(
+        "core/src/main/java/hometree/index/Page.java", "computeChecksum(start, byteCount) == expectedChecksum", "true",
+        "index", "damage_index,damage_mapped_index", "check_answers"),
+    "pair-after-restore": Fault(
+        "server/src/main/java/hometree/node/SessionGate.java", "() -> !replica.getRollbackStatus().isRestricted(),",
+        "() -> true,", "index", "restore", "check_admissions", 20),
+    "list-after-restore": Fault(
+        "server/src/main/java/hometree/node/SessionGate.java", "&& status.isProven()", "&& false",
+        "index", "restore", "check_monotonicity", 20),
+    "acknowledge-note-without-fsync": Fault(
+        "core/src/main/java/hometree/store/MirroredKeyValueStore.java", "store.write(versioned, sync)",
+        "store.write(versioned, false)", "store", "power_loss", "check_notes", 20),
 }
 
 
@@ -67,7 +105,7 @@ def check_fault(clone: Path, name: str) -> bool:
     subprocess.run(["./hometree", "--version"], cwd=clone, check=True, capture_output=True)
     result = subprocess.run(
         [sys.executable, "-B", DIRECTORY / f"{fault.scenario}_check.py", clone.parent / "history.jsonl",
-         "--seconds", "60", "--faults", fault.injected_faults],
+         "--seconds", str(fault.load_s), "--faults", fault.injected_faults],
         cwd=clone, env=os.environ | {"PYTHONPATH": "cases/support"}, capture_output=True, text=True)
     path.write_text(source)
     evidence = re.search(rf"^{fault.expected_check}: [1-9].*\n.*", result.stdout, re.MULTILINE)

@@ -3,26 +3,31 @@
 From the project's root:
 PYTHONPATH=cases/support python3 experiments/upgrade/upgrade_household.py OLD_LAUNCHER [--control]
 
-Trigger: OLD_LAUNCHER (0.2.0) creates a NAS, a desktop and a laptop with files, copies, conflicts, albums, deletions,
-pins, a portable drive and a phone. The laptop leaves with the drive and edits offline, and the phone queues edits.
+Trigger: OLD_LAUNCHER (0.3.0 or later) creates a NAS, a desktop and a laptop with files, copies, conflicts, albums,
+deletions, pins, a portable drive and a phone, and if it can, with uploads and a backup. The laptop leaves with the
+drive and edits offline, and the phone queues edits.
 The NAS, the desktop and the returning laptop then restart on ./hometree in turn, with edits between the steps.
 --control restarts them on OLD_LAUNCHER. --kill ends each old process with SIGKILL instead of SIGTERM.
 """
 
 import argparse
 import contextlib
+import datetime
 import random
+import re
 import shutil
 import time
 
 from core_support import link_files, pause_sync
 from household import wait_for_convergence, wait_until
+from network_support import run_command
 from operator_support import Household, run_case
 from phone_support import ENTER_KEY, require_condition, send_lan_request, start_phone, write_files
 
 PHOTOS, DOCS, WORK, TRAVEL = "/Devices/nas/photos", "/Devices/desktop/docs", "/Devices/laptop/work", "/Devices/travel"
 COMPARED_MEMBERS = ("id", "type", "size", "modified", "attributes", "tags", "links", "conflicts", "rule", "group_by")
 QUIET_PERIOD_S = 3
+VAULT = "/Devices/nas/vault"
 
 
 def parse_arguments():
@@ -52,6 +57,10 @@ def read_state(device):
         "deleted folders": sorted(entry["path"] for entry in device.list_entries("folders/deleted")),
         "conflicts": sorted((entry["path"], entry["field"]) for entry in device.list_entries("conflicts")),
     }
+
+
+def read_protocol_version(device):
+    return int(re.search(r"peer protocol (\d+)", run_command(device.launcher, "--version"))[1])
 
 
 def list_differences(actual, expected):
@@ -163,6 +172,30 @@ class UpgradeScenario:
         nas.call_api("POST", "folders/move", {"from": "/Pinned", "to": "/Pinned and renamed"})
         wait_for_convergence(*self.devices)
 
+    def create_backup(self):
+        """Uploads a file, and backs up a directory of which one file then becomes a version."""
+        self.backup_time = None
+        if self.nas.run_cli("backup", "list", check=False).returncode:
+            return
+        (self.root / "vault").mkdir()
+        self.nas.run_cli("volume", "add", self.root / "vault", "--name", "vault", "--managed")
+        wait_for_convergence(*self.devices)
+        write_files(self.root, {"upload.txt": "uploaded"})
+        self.desktop.run_cli("put", self.root / "upload.txt", VAULT)
+        self.desktop.run_cli("backup", "add", f"{DOCS}/tax", "--to", VAULT)
+        self.desktop.run_cli("backup", "wait")
+        self.backup_time = datetime.datetime.now(datetime.UTC).isoformat()
+        write_files(self.docs, {"tax/b.txt": "overwritten"})
+        self.desktop.rescan_volumes()
+        self.desktop.run_cli("backup", "wait")
+
+    def check_backup(self):
+        if self.backup_time:
+            output_directory = self.root / "restored"
+            self.laptop.run_cli("backup", "restore", f"{DOCS}/tax", output_directory, "--before", self.backup_time)
+            restored = {path.name: path.read_text() for path in output_directory.iterdir()}
+            self.check_equal("the restored files", restored, {"a.txt": "docs tax/a", "b.txt": "docs tax/b"})
+
     def queue_phone_edits(self):
         self.phone = phone = self.household.enter_context(start_phone(self.root, self.nas))
         self.revoked_token = self.nas.call_api("POST", "lan/clients", {"name": "revoked"})["token"]
@@ -263,7 +296,7 @@ class UpgradeScenario:
             (self.docs / "deleted.txt").unlink()
             (self.docs / "tax").rename(self.docs / "taxes")
         wait_for_convergence(nas, desktop)
-        if not self.options.control:
+        if read_protocol_version(laptop) != read_protocol_version(nas):
             laptop.call_api("POST", "sync/resume")
             is_reported = wait_until(lambda: "protocol" in laptop.run_cli("status").stdout, 20)
             self.check_equal("the old laptop reports the protocol version", is_reported, True)
@@ -291,8 +324,9 @@ class UpgradeScenario:
         phone.load_page("v1/status")
         time.sleep(10)
         self.check_phone_offline("the pinned file before the first sync of the new page")
-        has_new_page = phone.run_script("return Boolean(await caches.match('offline/outbox-store.js'))")
-        self.check_equal("the phone has the new page", has_new_page, not self.options.control)
+        stored_script = phone.run_script("return (await caches.match('main.js')).text()")
+        served_script = send_lan_request(phone.proxy.target_port, self.limited_token, "GET", "/main.js")[1].decode()
+        self.check_equal("the phone has the new page", stored_script == served_script, True)
         self.check_equal("pending edits after the upgrade", phone.count_pending_edits(), 5)
         phone.select_entry(f"{PHOTOS}/trip/a.txt")
         phone.append_to_note("4")
@@ -349,11 +383,12 @@ class UpgradeScenario:
         state = read_state(self.nas)
         self.check_annotations(state)
         volumes = {PHOTOS: self.photos, DOCS: self.docs, WORK: self.work, TRAVEL: self.drive}
+        volumes[VAULT] = self.root / "vault"
         contents = {
             f"{prefix}/{path.relative_to(directory)}": path.read_bytes()
             for prefix, directory in volumes.items()
             for path in directory.rglob("*")
-            if path.is_file() and not {".hometree", ".ssh"} & set(path.parts)
+            if path.is_file() and not {".hometree", ".ssh", "Backups"} & set(path.parts)
         }
         listed_paths = {path for path in state if path.startswith("/Devices/") and state[path]["type"] == "file"}
         self.check_equal("differences between the tree and the disks", listed_paths ^ contents.keys(), set())
@@ -392,10 +427,12 @@ def find_violation():
         scenario = UpgradeScenario(household, options)
         scenario.create_volumes()
         scenario.create_history()
+        scenario.create_backup()
         scenario.queue_phone_edits()
         scenario.edit_on_offline_laptop()
         scenario.upgrade_devices()
         scenario.check_devices()
+        scenario.check_backup()
         scenario.check_clients()
         return next(iter(scenario.violations), None)
 
