@@ -21,6 +21,7 @@ from household import wait_for_convergence, wait_until
 from network_support import Fixture
 from phone_client import NOTE_DIRECTORY, PhoneClient
 from phone_support import HOST_NAME, find_free_port, send_signal
+from tree_changes import SEARCHES, TreeChanges
 from workload import (
     SLOT_COUNT,
     Member,
@@ -68,6 +69,7 @@ class Scenario:
             member.device.call_api("PUT", "lan",
                                    {"listen": f"127.0.0.1:{lan_ports[name]}", "names": [f"{name}.{HOST_NAME}"]})
         self.create_slots(self.members["nas"])
+        self.tree_changes = TreeChanges(self.members["nas"], list(self.members.values()))
         wait_for_convergence(*devices)
         self.phones = []
         for name, member_name in PAIRED_MEMBERS.items():
@@ -98,6 +100,8 @@ class Scenario:
         for member in self.members.values():
             member.start_clients()
         self.recorder.start_loop("rewriter", self.rewrite_file, 2)
+        self.recorder.start_loop("disk changes", self.tree_changes.change_disk, 0.4)
+        self.recorder.start_loop("tree edits", self.tree_changes.edit_tree, 0.2)
         for phone in self.phones:
             self.recorder.start_loop(phone.name, phone.run_step, 0.2)
             self.recorder.start_faults(phone.name, [name for name in fault_names if name in PHONE_FAULTS],
@@ -196,7 +200,7 @@ def run_scenario(fixture: Fixture, recorder: Recorder, arguments: argparse.Names
     recorder.stop_load(arguments.seconds)
     with recorder.record_event("convergence", client="pending edits") as event:
         event["is_converged"] = wait_until(lambda: not any(phone.count_pending_edits() for phone in scenario.phones))
-    record_convergence(recorder, list(scenario.members.values()))
+    record_convergence(recorder, list(scenario.members.values()), SEARCHES)
     for name in "shared", *PAIRED_MEMBERS:
         entry = scenario.members["laptop"].device.stat_path(f"{NOTE_DIRECTORY}/{name}")
         recorder.add_event("final_note", path=entry["path"], value=entry["attributes"].get("note"),

@@ -12,6 +12,7 @@ from pathlib import Path
 from history import Recorder
 from household import wait_until
 from phone_support import HOST_NAME, Phone, TcpProxy, list_descendants, send_signal
+from tree_changes import SEARCHES
 from workload import (
     SLOT_DIRECTORY,
     Member,
@@ -21,6 +22,7 @@ from workload import (
     generate_content,
     hash_content,
     record_request,
+    summarize_searches,
     summarize_tree,
 )
 
@@ -182,7 +184,8 @@ class PhoneClient:
             return self.browser.count_pending_edits()
 
     def summarize_tree(self) -> dict[str, str]:
-        return summarize_tree(lambda path: self.run_script(1, LIST_SCRIPT, path)["entries"])
+        return summarize_tree(lambda path: self.run_script(1, LIST_SCRIPT, path)["entries"]) | summarize_searches(
+            lambda query: self.run_script(1, "return getJson('search', arguments[0])", query)["entries"], SEARCHES)
 
     def record_final_state(self) -> None:
         """Waits until the page claims to be ready, and then lists what survives a kill without a network."""

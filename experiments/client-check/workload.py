@@ -28,7 +28,7 @@ SLOT_COUNT = 100
 MAX_VERSIONS = 1000
 REQUEST_TIMEOUT_S = 70
 CONVERGENCE_TIMEOUT_S = 60
-COMPARED_FIELDS = ("id", "name", "type", "size", "revision")
+COMPARED_FIELDS = ("id", "name", "type", "size", "modified", "taken", "revision", "rating")
 
 
 class RequestFailure(Exception):
@@ -121,11 +121,20 @@ def extract_steps(entries: list[dict]) -> dict[str, list]:
     return {writer: [max(visible), sorted(set(range(max(visible))) - visible)] for writer, visible in steps.items()}
 
 
-def summarize_tree(list_entries: Callable[[str], list[dict]], path: str = "/Devices") -> dict[str, str]:
-    """Returns a digest of each directory's listing."""
-    entries = list_entries(path)
+def hash_entries(entries: list[dict]) -> str:
     rows = [[*map(entry.get, COMPARED_FIELDS), sorted(entry.get("tags") or [])] for entry in entries]
-    digests = {path: hash_content(json.dumps(rows).encode())[:16]}
+    return f"{len(rows)} {hash_content(json.dumps(rows).encode())[:16]}"
+
+
+def summarize_searches(search_entries: Callable[[dict], list[dict]], searches: Iterable[dict]) -> dict[str, str]:
+    return {json.dumps(query): hash_entries(search_entries({**query, "limit": 10_000, "annotations": "true"}))
+            for query in searches}
+
+
+def summarize_tree(list_entries: Callable[[str], list[dict]], path: str = "") -> dict[str, str]:
+    """Returns the count and a digest of each directory's and folder's listing."""
+    entries = list_entries(path or "/")
+    digests = {path: hash_entries(entries)}
     for entry in entries:
         if entry["type"] == "directory":
             digests |= summarize_tree(list_entries, f"{path}/{entry['name']}")
@@ -202,10 +211,11 @@ class Member:
                 if event["size"] == disk_size:
                     file.last_read_time = event["start"]
 
-    def record_final_state(self, **fields: object) -> None:
-        with record_request(self.recorder, "final", client=self.name, **fields) as event:
+    def record_final_state(self, searches: Iterable[dict]) -> None:
+        with record_request(self.recorder, "final", client=self.name) as event:
             event["steps"] = extract_steps(self.list_entries(SLOT_DIRECTORY))
-            event["tree"] = summarize_tree(self.list_entries)
+            event["tree"] = summarize_tree(self.list_entries) | summarize_searches(
+                lambda query: request_json(self.device, "GET", "search", **query)["entries"], searches)
 
 
 def receive_content(device: Device, event: Event, get_expected: Callable[[int], bytes], recorder: Recorder) -> None:
@@ -234,7 +244,7 @@ def receive_content(device: Device, event: Event, get_expected: Callable[[int], 
             event["is_exact"] = get_expected(event["size"]).startswith(content)
 
 
-def record_convergence(recorder: Recorder, members: list[Member]) -> None:
+def record_convergence(recorder: Recorder, members: list[Member], searches: Iterable[dict] = ()) -> None:
     """Waits until the members' digests and session tokens have been equal twice, 2 s apart."""
     def read_state() -> object:
         with contextlib.suppress(RequestFailure):
@@ -252,4 +262,4 @@ def record_convergence(recorder: Recorder, members: list[Member]) -> None:
         event["statuses"] = [member.device.get_status() for member in members if member.device.process.poll() is None]
     for member in members:
         recorder.add_event("process", client=member.name, exit_status=member.device.process.poll())
-        member.record_final_state()
+        member.record_final_state(searches)
