@@ -28,7 +28,7 @@ SLOT_COUNT = 100
 MAX_VERSIONS = 1000
 REQUEST_TIMEOUT_S = 70
 CONVERGENCE_TIMEOUT_S = 60
-COMPARED_FIELDS = ("id", "name", "type", "size", "modified", "taken", "revision", "rating")
+COMPARED_FIELDS = ("id", "name", "type", "size", "modified", "taken", "revision")
 
 
 class RequestFailure(Exception):
@@ -122,7 +122,8 @@ def extract_steps(entries: list[dict]) -> dict[str, list]:
 
 
 def hash_entries(entries: list[dict]) -> str:
-    rows = [[*map(entry.get, COMPARED_FIELDS), sorted(entry.get("tags") or [])] for entry in entries]
+    rows = [[*map(entry.get, COMPARED_FIELDS), entry.get("rating", "0"), sorted(entry.get("tags") or [])]
+            for entry in entries]
     return f"{len(rows)} {hash_content(json.dumps(rows).encode())[:16]}"
 
 
@@ -131,13 +132,14 @@ def summarize_searches(search_entries: Callable[[dict], list[dict]], searches: I
             for query in searches}
 
 
-def summarize_tree(list_entries: Callable[[str], list[dict]], path: str = "") -> dict[str, str]:
-    """Returns the count and a digest of each directory's and folder's listing."""
+def summarize_tree(list_entries: Callable[[str], list[dict]], path: str = "",
+                   ancestor_ids: tuple[str, ...] = ()) -> dict[str, str]:
+    """Returns the count and a digest of each directory's and folder's listing, also if a directory lists itself."""
     entries = list_entries(path or "/")
     digests = {path: hash_entries(entries)}
     for entry in entries:
-        if entry["type"] == "directory":
-            digests |= summarize_tree(list_entries, f"{path}/{entry['name']}")
+        if entry["type"] == "directory" and entry["id"] not in ancestor_ids:
+            digests |= summarize_tree(list_entries, f"{path}/{entry['name']}", (*ancestor_ids, entry["id"]))
     return digests
 
 
