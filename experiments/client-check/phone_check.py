@@ -207,6 +207,8 @@ def run_scenario(fixture: Fixture, recorder: Recorder, arguments: argparse.Names
                            losers=[conflict["value"] for conflict in entry["conflicts"]])
     for phone in scenario.phones:
         phone.record_final_state()
+    # If this one differs too, the household has changed meanwhile.
+    scenario.members["nas"].record_final_state(SEARCHES)
 
 
 def check_notes(events: list[Event]) -> Iterator[str]:

@@ -247,21 +247,28 @@ def receive_content(device: Device, event: Event, get_expected: Callable[[int], 
 
 
 def record_convergence(recorder: Recorder, members: list[Member], searches: Iterable[dict] = ()) -> None:
-    """Waits until the members' digests and session tokens have been equal twice, 2 s apart."""
-    def read_state() -> object:
+    """Waits until the members' digests and session tokens have been equal twice, 2 s apart.
+
+    Comparing copies writes records too, so the final states are read once that has ended as well.
+    """
+    def read_state(may_compare: bool) -> object:
         with contextlib.suppress(RequestFailure):
             statuses = [request_json(member.device, "GET", "status") for member in members]
             states = {(status["state"], status["scanning"], status["tree_digest"], status["session"])
                       for status in statuses}
+            if not may_compare and any(status["comparing"] for status in statuses):
+                return None
             return len(states) == 1 and statuses[0]["state"] == "ready" and not statuses[0]["scanning"] and states
         return None
 
-    def is_stable() -> bool:
-        return bool(state := read_state()) and not threading.Event().wait(2) and read_state() == state
+    def is_stable(may_compare: bool) -> bool:
+        return bool(state := read_state(may_compare)) and not time.sleep(2) and read_state(may_compare) == state
 
     with recorder.record_event("convergence", client="computers") as event:
-        event["is_converged"] = wait_until(is_stable, CONVERGENCE_TIMEOUT_S)
+        event["is_converged"] = wait_until(lambda: is_stable(True), CONVERGENCE_TIMEOUT_S)
         event["statuses"] = [member.device.get_status() for member in members if member.device.process.poll() is None]
+    with recorder.record_event("convergence", client="comparisons") as event:
+        event["is_converged"] = wait_until(lambda: is_stable(False), 2 * CONVERGENCE_TIMEOUT_S)
     for member in members:
         recorder.add_event("process", client=member.name, exit_status=member.device.process.poll())
         member.record_final_state(searches)
