@@ -1,6 +1,7 @@
 package hometree.model;
 
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * The position of one change in one stream. It identifies that revision and, when the revision
@@ -16,6 +17,7 @@ public record Id(long stream, long sequence) implements Comparable<Id> {
   /** A process starts a new stream before it passes this sequence number. */
   public static final long MAX_SEQUENCE = Integer.MAX_VALUE;
 
+  private static final Pattern TEXT_PATTERN = Pattern.compile("[0-9a-fA-F]{16}-[0-9]{1,10}");
   private static final int STREAM_DIGITS = 16;
 
   /**
@@ -24,7 +26,7 @@ public record Id(long stream, long sequence) implements Comparable<Id> {
    * @throws HometreeException with {@link ErrorCode#INVALID_REQUEST} if {@code text} is malformed
    */
   public static Id parse(String text) {
-    if (!text.matches("[0-9a-fA-F]{16}-[0-9]{1,10}")) {
+    if (!TEXT_PATTERN.matcher(text).matches()) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST,
           "\"" + text + "\" is not an ID: expected 16 hexadecimal digits, \"-\" and a number");

@@ -3,7 +3,9 @@ package hometree.harness.identity;
 import hometree.harness.identity.DeviceState.Leaf;
 import hometree.harness.identity.DeviceState.ListedEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -11,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Every edit that was attempted, with what it had seen. */
 final class AnnotationLog {
+  private record FieldValue(String field, @Nullable String value) {}
+
   private final FileModel model;
   private final List<AnnotationWrite> writes = new ArrayList<>();
+  private final Map<FieldValue, List<AnnotationWrite>> writesByValue = new HashMap<>();
 
   AnnotationLog(FileModel model) {
     this.model = model;
@@ -42,9 +47,7 @@ final class AnnotationLog {
   }
 
   List<AnnotationWrite> listWrites(String field, @Nullable String value) {
-    return writes.stream()
-        .filter(write -> write.field.equals(field) && Objects.equals(write.value, value))
-        .toList();
+    return writesByValue.getOrDefault(new FieldValue(field, value), List.of());
   }
 
   /** Returns whether {@code entry} shows {@code write}, or an equal one for the same family. */
@@ -96,6 +99,7 @@ final class AnnotationLog {
       }
     }
     writes.add(write);
+    writesByValue.computeIfAbsent(new FieldValue(field, value), _ -> new ArrayList<>()).add(write);
     return write;
   }
 

@@ -14,10 +14,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The logical entries, the metadata that each has ever had, and the evidence that each retains. */
 final class FileModel {
+  private static final Pattern CLASH_SUFFIX = Pattern.compile("~[0-9a-z]{4,}");
+
   final Families families = new Families();
   final IgnoredDirectories ignoredDirectories = new IgnoredDirectories(this);
 
@@ -91,9 +94,12 @@ final class FileModel {
    * an action, and a missing entry, is identified by its name.
    */
   Set<LogicalEntry> listCandidates(Metadata metadata) {
-    // Removes the directories, and the suffix of a name clash.
-    String name = metadata.path().replaceAll("^.*/|~[0-9a-z]{4,}", "");
-    return entriesByMetadata.getOrDefault(metadata, entriesByName.getOrDefault(name, Set.of()));
+    Set<LogicalEntry> matches = entriesByMetadata.get(metadata);
+    if (matches != null) {
+      return matches;
+    }
+    String name = metadata.path().substring(metadata.path().lastIndexOf('/') + 1);
+    return entriesByName.getOrDefault(CLASH_SUFFIX.matcher(name).replaceAll(""), Set.of());
   }
 
   /** Notes an action on {@code entry} that preserves only {@code preserved}. */

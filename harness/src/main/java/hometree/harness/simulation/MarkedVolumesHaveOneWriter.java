@@ -7,6 +7,7 @@ import hometree.model.Body;
 import hometree.model.Change;
 import hometree.model.DeviceId;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import java.util.ArrayList;
@@ -20,8 +21,9 @@ import java.util.Set;
 /**
  * The revisions of the entries of a volume with a marker are totally ordered: of any two that a
  * replica shows, the writer of the later one held the earlier one. A device that waits may only
- * renew a content version, and such a revision never wins against another kind. A salvaged copy is
- * no new observation: it has the author, timestamp and value of its original.
+ * renew a content version, and in no state does such a revision win against another kind. A
+ * salvaged copy has the author, timestamp and value of its original, and is checked as that
+ * revision.
  */
 final class MarkedVolumesHaveOneWriter implements Invariant {
   /** The writer of {@code later} lacked {@code earlier}, which is harmless only if that is lost. */
@@ -33,6 +35,8 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
   private final Set<Id> shownChanges = new HashSet<>();
   private final Map<Id, List<Id>> revisionsByVolume = new HashMap<>();
   private final Map<Id, DeviceId> authors = new HashMap<>();
+  private final Map<Id, List<Id>> salvagedCopies = new HashMap<>();
+  private final Set<RecordKey> renewedKeys = new HashSet<>();
   private final List<Fork> forks = new ArrayList<>();
 
   MarkedVolumesHaveOneWriter(World world, SimulatedDisks disks) {
@@ -58,9 +62,20 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
     }
     for (Fork fork : forks) {
       require(
-          !snapshot.covers(fork.earlier()) || !snapshot.covers(fork.later()),
+          !isShown(snapshot, fork.earlier()) || !isShown(snapshot, fork.later()),
           () -> process.machine + " shows " + fork);
     }
+    for (RecordKey key : renewedKeys) {
+      List<Revision> leaves = model.computeState(key, snapshot::covers).leaves();
+      require(
+          leaves.stream().allMatch(this::isRenewal) || !isRenewal(leaves.getFirst()),
+          () -> process.machine + " shows a renewal as the winner of " + leaves);
+    }
+  }
+
+  private boolean isShown(ReplicaSnapshot snapshot, Id revision) {
+    return snapshot.covers(revision)
+        || salvagedCopies.getOrDefault(revision, List.of()).stream().anyMatch(snapshot::covers);
   }
 
   private void addRevision(ReplicaSnapshot snapshot, Revision revision) {
@@ -74,15 +89,19 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
       return;
     }
     String name = BodyCodec.decodeVolume(volume.body()).name();
+    List<Id> originals = listSalvagedOriginals(snapshot, revision);
     if (isRenewal(revision)) {
+      renewedKeys.add(revision.key());
       counters.increment("renewals by waiting devices");
-    } else if (isSalvagedCopy(snapshot, revision)) {
+    } else if (!originals.isEmpty()) {
+      originals.forEach(original ->
+          salvagedCopies.computeIfAbsent(original, _ -> new ArrayList<>()).add(revision.id()));
       counters.increment("salvaged revisions of disk entries");
     } else if (!disks.getFileSystem(name).isReadOnly) {
       List<Id> earlierRevisions =
           revisionsByVolume.computeIfAbsent(volume.id(), _ -> new ArrayList<>());
       earlierRevisions.stream()
-          .filter(earlier -> !snapshot.covers(earlier))
+          .filter(earlier -> !isShown(snapshot, earlier))
           .forEach(earlier -> forks.add(new Fork(name, earlier, revision.id())));
       earlierRevisions.add(revision.id());
       List<Revision> leaves = model.computeState(revision.key(), snapshot::covers).leaves();
@@ -93,19 +112,21 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
     }
   }
 
-  /** Returns whether {@code revision} repeats one of this device that {@code snapshot} lacks. */
-  private boolean isSalvagedCopy(ReplicaSnapshot snapshot, Revision revision) {
+  /** Returns the revisions that {@code revision} repeats and {@code snapshot} lacks. */
+  private List<Id> listSalvagedOriginals(ReplicaSnapshot snapshot, Revision revision) {
     Body body = revision.body();
     return model.getChanges().stream()
         .map(Change::revision)
-        .anyMatch(original ->
+        .filter(original ->
             original.timestamp() == revision.timestamp()
                 && !snapshot.covers(original.id())
                 && original.body().type() == body.type()
                 && original.body().deleted() == body.deleted()
                 && original.body().size() == body.size()
                 && Arrays.equals(original.body().data(), body.data())
-                && snapshot.getAuthor(revision.id()).equals(authors.get(original.id())));
+                && snapshot.getAuthor(revision.id()).equals(authors.get(original.id())))
+        .map(Revision::id)
+        .toList();
   }
 
   /** Returns whether {@code revision} differs from a parent only in its content version. */

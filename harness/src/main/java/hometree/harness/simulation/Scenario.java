@@ -14,6 +14,8 @@ public enum Scenario {
   DISKS,
   /** As {@link #DISKS}, while disks stop answering. */
   BLOCKED_DISKS,
+  /** As {@link #DISKS}, where half of the disks have generations in place of birth times. */
+  GENERATIONS,
   /** The actions of {@link #FILES} without faults, once with equal clocks and once with skew. */
   CLOCKS,
   /** Phones send each edit to any member, and lose responses: it must count once. */
@@ -28,7 +30,7 @@ public enum Scenario {
     return switch (this) {
       case RECORDS -> Simulation.run(seed);
       case CLOCKS -> OtherClocksChangeNothing.runSeed(seed);
-      case FILES, DISKS, BLOCKED_DISKS -> SimulatedHousehold.runScenario(seed, promises, this);
+      case FILES, DISKS, BLOCKED_DISKS, GENERATIONS -> SimulatedHousehold.runScenario(seed, promises, this);
       case PHONES -> PhoneSimulation.runSeed(seed);
     };
   }

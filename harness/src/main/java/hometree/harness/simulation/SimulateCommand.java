@@ -37,8 +37,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--scenario",
-      description =
-          "RECORDS, FILES, DISKS, BLOCKED_DISKS, CLOCKS or PHONES (default: all, for each seed).")
+      description = "${COMPLETION-CANDIDATES} (default: all, for each seed).")
   List<Scenario> scenarios = List.of(Scenario.values());
 
   @Option(names = "--threads", description = "Seeds that run at once (default: one per core).")

@@ -38,7 +38,6 @@ final class SimulatedFileSystem {
   private final World world;
   private final SimulatedInode root;
   private final NavigableSet<Long> freeNumbers = new TreeSet<>();
-  private final boolean hasGenerations;
   private long nextNumber = 2;
   private int lastGeneration;
 
@@ -46,8 +45,7 @@ final class SimulatedFileSystem {
     this.world = world;
     this.device = device;
     isWatchable = random.nextInt(6) > 0;
-    hasBirthTimes = random.nextInt(6) > 0;
-    hasGenerations = !hasBirthTimes && device % 2 == 0;
+    hasBirthTimes = random.nextInt(world.hasGenerations ? 2 : 6) > 0;
     root = allocateInode(true);
   }
 
@@ -135,7 +133,7 @@ final class SimulatedFileSystem {
         getNowNanos(),
         hasBirthTimes,
         isDirectory,
-        isDirectory && hasGenerations ? ++lastGeneration : 0);
+        isDirectory && !hasBirthTimes && world.hasGenerations ? ++lastGeneration : 0);
   }
 
   private void linkInode(VolumePath path, SimulatedInode inode) {

@@ -73,6 +73,7 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
   static Map<String, Long> runScenario(long seed, Set<Promise> promises, Scenario kind) {
     boolean hasDrives = kind != Scenario.FILES;
     World world = new World(seed);
+    world.hasGenerations = kind == Scenario.GENERATIONS;
     SimulatedHousehold household = new SimulatedHousehold(world, hasDrives);
     IdentityScenario scenario =
         new IdentityScenario(

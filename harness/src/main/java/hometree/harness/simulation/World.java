@@ -35,6 +35,9 @@ final class World {
   /** When a replica last published a change. */
   long lastChangeMicros;
 
+  /** Whether half of the disks lack birth times, and their directories have generations. */
+  boolean hasGenerations;
+
   private final List<Invariant> invariants = new ArrayList<>();
   private final List<Consumer<SimulatedProcess>> startListeners = new ArrayList<>();
   private long skippedMicros;

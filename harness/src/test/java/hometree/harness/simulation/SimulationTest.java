@@ -88,6 +88,11 @@ class SimulationTest {
   }
 
   @Test
+  void annotationsFollowFilesOnDisksWithGenerationsOnTheFixedSeeds() {
+    assertThat(runSeeds(Scenario.GENERATIONS, 15)).containsKey("annotations followed on one inode");
+  }
+
+  @Test
   void otherClocksChangeNothingOnTheFixedSeeds() {
     assertThat(runSeeds(Scenario.CLOCKS, 10).get("tagged entries compared")).isPositive();
   }
