@@ -1,26 +1,25 @@
 package hometree.managed;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Sha256;
+import hometree.scan.disk.DirectoryHandle;
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
-import hometree.store.DirectorySync;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.FileChannel;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,8 +97,8 @@ final class ChangeGroup {
           throw new HometreeException(
               ErrorCode.INTERNAL_ERROR, "the staged file of " + put.path() + " is not finished");
         }
-        Path file = directories.resolvePath(put.file().getPath());
-        syncs.put(change, volume.startSync(() -> syncFile(file, put.file())));
+        DirectoryHandle staging = directories.openParent(put.file().getPath());
+        syncs.put(change, volume.startSync(() -> syncFile(staging, put.file())));
       }
     });
     syncs.forEach((change, sync) -> {
@@ -110,14 +109,11 @@ final class ChangeGroup {
     });
   }
 
-  private static void syncFile(Path file, StagedFile staged) throws IOException {
-    Files.getFileAttributeView(file, BasicFileAttributeView.class, NOFOLLOW_LINKS)
-        .setTimes(FileTime.fromMillis(staged.getModifiedMillis()), null, null);
-    staged.setCommittedAttributes(
-        Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS));
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE, NOFOLLOW_LINKS)) {
-      channel.force(true);
-    }
+  private static void syncFile(DirectoryHandle staging, StagedFile staged) throws IOException {
+    FileName name = staged.getPath().getName();
+    staging.setModifiedTime(name, FileTime.fromMillis(staged.getModifiedMillis()));
+    staged.setCommittedAttributes(staging.readAttributes(name));
+    staging.syncFile(name);
   }
 
   private void prepareTarget(FileChange change) throws IOException {
@@ -142,33 +138,42 @@ final class ChangeGroup {
       throw new FileAlreadyExistsException(change.path().toString());
     }
     directories.createDirectories(versionPath.getParent());
-    Path current = directories.resolvePath(change.path());
-    Path version = directories.resolvePath(versionPath);
     BasicFileAttributes existing = directories.readAttributes(versionPath);
     if (existing == null) {
       try {
-        Files.createLink(version, current);
+        directories.linkFile(change.path(), versionPath);
       } catch (IOException | UnsupportedOperationException noHardLinks) {
-        copyVersion(current, version, replaced);
+        copyVersion(change.path(), versionPath, replaced);
       }
       preparedVersions.put(change, versionPath);
-    } else if (!existing.isRegularFile() || Files.mismatch(version, current) >= 0) {
+    } else if (!existing.isRegularFile() || !hasEqualContent(versionPath, change.path())) {
       // An equal file is what an interrupted attempt has left.
       throw new FileAlreadyExistsException(versionPath.toString());
     }
     addChangedAncestors(versionPath);
   }
 
+  private boolean hasEqualContent(VolumePath first, VolumePath second) throws IOException {
+    return Arrays.equals(computeDigest(first), computeDigest(second));
+  }
+
+  private byte[] computeDigest(VolumePath file) throws IOException {
+    MessageDigest digest = Sha256.createDigest();
+    try (InputStream content = Channels.newInputStream(directories.openFile(file))) {
+      content.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+    }
+    return digest.digest();
+  }
+
   /** FAT and exFAT have no hard links. */
-  private void copyVersion(Path current, Path version, BasicFileAttributes attributes)
+  private void copyVersion(VolumePath current, VolumePath version, BasicFileAttributes attributes)
       throws IOException {
     try (StagedFile copy = volume.stageFile();
-        InputStream content = Files.newInputStream(current, NOFOLLOW_LINKS)) {
+        InputStream content = Channels.newInputStream(directories.openFile(current))) {
       copy.transferFrom(content);
       copy.finish(attributes.lastModifiedTime().toMillis());
-      Path staged = directories.resolvePath(copy.getPath());
-      syncFile(staged, copy);
-      Files.move(staged, version, ATOMIC_MOVE);
+      syncFile(directories.openParent(copy.getPath()), copy);
+      directories.renameEntry(copy.getPath(), version);
       copy.markCommitted();
     }
   }
@@ -186,7 +191,7 @@ final class ChangeGroup {
       case FileChange.CreateDirectory creation -> directories.createDirectories(creation.path());
       case FileChange.Delete deletion -> {
         try {
-          Files.delete(directories.resolvePath(deletion.path()));
+          directories.deleteEntry(deletion.path());
           changedDirectories.add(deletion.path().getParent());
         } catch (NoSuchFileException | NotDirectoryException absent) {
           // A repeated deletion succeeds.
@@ -201,7 +206,7 @@ final class ChangeGroup {
   private void renameEntry(VolumePath source, VolumePath target) throws IOException {
     try {
       directories.createDirectories(target.getParent());
-      Files.move(directories.resolvePath(source), directories.resolvePath(target), ATOMIC_MOVE);
+      directories.renameEntry(source, target);
     } catch (NoSuchFileException e) {
       if (directories.readAttributes(source) == null) {
         throw e;
@@ -231,7 +236,7 @@ final class ChangeGroup {
         .forEach(change -> unused.remove(change.path()));
     for (VolumePath path : unused) {
       try {
-        Files.delete(directories.resolvePath(path));
+        directories.deleteEntry(path);
       } catch (IOException notEmpty) {
         // A successful change uses the directory.
       }
@@ -242,8 +247,7 @@ final class ChangeGroup {
     List<CompletableFuture<@Nullable IOException>> syncs = new ArrayList<>();
     for (VolumePath directory : changedDirectories) {
       try {
-        Path path = directories.openDirectory(directory).getPath();
-        syncs.add(volume.startSync(() -> DirectorySync.syncDirectory(path)));
+        syncs.add(volume.startSync(directories.openDirectory(directory)::syncEntries));
       } catch (IOException e) {
         syncs.add(CompletableFuture.completedFuture(e));
       }

@@ -1,7 +1,5 @@
 package hometree.managed;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -12,16 +10,12 @@ import hometree.scan.disk.VolumePath;
 import hometree.scan.status.ScanStoppedException;
 import hometree.scan.volume.ManagedFlag;
 import hometree.scan.volume.VolumeRegistrar;
-import hometree.store.DirectorySync;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -115,10 +109,8 @@ public final class ManagedDirectory {
             return new StagedFile(
                 this,
                 path,
-                FileChannel.open(
-                    directories.resolvePath(path),
-                    StandardOpenOption.CREATE_NEW,
-                    StandardOpenOption.WRITE));
+                directories.openFile(
+                    path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
           });
     } catch (RuntimeException e) {
       stagedPaths.remove(path);
@@ -177,9 +169,9 @@ public final class ManagedDirectory {
     runOperation(
         path,
         directories -> {
-          DirectorySync.syncFile(directories.resolvePath(path));
+          directories.openParent(path).syncFile(path.getName());
           for (VolumePath entry = path; !entry.isRoot(); entry = entry.getParent()) {
-            DirectorySync.syncDirectory(directories.openDirectory(entry.getParent()).getPath());
+            directories.openParent(entry).syncEntries();
           }
           return true;
         });
@@ -200,7 +192,7 @@ public final class ManagedDirectory {
           if (attributes == null || !attributes.isRegularFile()) {
             throw new NoSuchFileException(path.toString());
           }
-          return FileChannel.open(directories.resolvePath(path), NOFOLLOW_LINKS);
+          return directories.openFile(path);
         });
   }
 
@@ -214,18 +206,15 @@ public final class ManagedDirectory {
           if (own == null || !own.isDirectory()) {
             return false;
           }
-          DirectoryHandle handle = directories.openDirectory(directory);
-          try (DirectoryStream<Path> entries = Files.newDirectoryStream(handle.getPath())) {
-            for (Path entry : entries) {
-              FileName name = handle.getName(entry);
-              BasicFileAttributes attributes = directories.readAttributes(directory.resolve(name));
-              if (attributes != null) {
-                visitor.accept(name, attributes);
-              }
-            }
-          } catch (DirectoryIteratorException e) {
-            throw e.getCause();
-          }
+          directories
+              .openDirectory(directory)
+              .visitNames(name -> {
+                BasicFileAttributes attributes =
+                    directories.readAttributes(directory.resolve(name));
+                if (attributes != null) {
+                  visitor.accept(name, attributes);
+                }
+              });
           return true;
         });
   }
@@ -239,18 +228,15 @@ public final class ManagedDirectory {
       runOperation(
           directory,
           directories -> {
-            // These fail harmlessly on a file system without permissions.
-            File file = directories.openDirectory(directory).getPath().toFile();
-            return file.setExecutable(false, false) && file.setExecutable(true, true);
+            directories.openDirectory(directory).denyOtherUsers();
+            return true;
           });
     }
   }
 
   /** Returns the free space of the volume's disk. */
   public long readUsableBytes() {
-    return runOperation(
-        null,
-        directories -> directories.openDirectory(METADATA).getPath().toFile().getUsableSpace());
+    return runOperation(null, directories -> directories.getRootPath().toFile().getUsableSpace());
   }
 
   /** Deletes the staged files that a crash, or a drive that was unplugged, has left. */
@@ -295,11 +281,7 @@ public final class ManagedDirectory {
   /** Opens a staged file for appending. A drive that was unplugged may have lost its end. */
   FileChannel reopenStagedFile(VolumePath path, long expectedSize) throws IOException {
     FileChannel channel =
-        runOperation(
-            null,
-            directories ->
-                FileChannel.open(
-                    directories.resolvePath(path), StandardOpenOption.APPEND, NOFOLLOW_LINKS));
+        runOperation(null, directories -> directories.openFile(path, StandardOpenOption.APPEND));
     if (channel.size() != expectedSize) {
       channel.close();
       throw new IOException("its beginning was lost");
@@ -310,7 +292,12 @@ public final class ManagedDirectory {
   void releaseStagedFile(VolumePath path, boolean isCommitted) {
     try {
       if (!isCommitted) {
-        runOperation(null, directories -> Files.deleteIfExists(directories.resolvePath(path)));
+        runOperation(
+            null,
+            directories -> {
+              directories.deleteEntry(path);
+              return true;
+            });
       }
     } catch (HometreeException e) {
       LoggerFactory.getLogger(ManagedDirectory.class).debug("{} is left for later", path, e);
@@ -396,9 +383,8 @@ public final class ManagedDirectory {
     if (root != null) {
       OpenDirectories directories = null;
       try {
-        directories = new OpenDirectories(opener.openDirectory(root));
-        try (InputStream marker =
-            Files.newInputStream(directories.resolvePath(MARKER), NOFOLLOW_LINKS)) {
+        directories = new OpenDirectories(root, opener);
+        try (InputStream marker = Channels.newInputStream(directories.openFile(MARKER))) {
           if (directories.readAttributes(FLAG) != null
               && ManagedFlag.isMarkerOf(marker.readNBytes(MAX_MARKER_BYTES), volume)) {
             return directories;

@@ -3,11 +3,11 @@ package hometree.managed;
 import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
@@ -18,14 +18,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The directories that one operation has opened below a root, each from its parent and without
- * following a link. Its paths are valid until it is closed. Not thread-safe.
+ * following a link. Not thread-safe.
  */
 final class OpenDirectories implements AutoCloseable {
   private final Map<VolumePath, DirectoryHandle> handles = new HashMap<>();
   private final List<VolumePath> createdDirectories = new ArrayList<>();
+  private final Path rootPath;
 
-  OpenDirectories(DirectoryHandle root) {
-    handles.put(VolumePath.ROOT, root);
+  OpenDirectories(Path rootPath, DirectoryHandle.Opener opener) throws IOException {
+    this.rootPath = rootPath;
+    handles.put(VolumePath.ROOT, opener.openDirectory(rootPath));
+  }
+
+  Path getRootPath() {
+    return rootPath;
   }
 
   DirectoryHandle openDirectory(VolumePath directory) throws IOException {
@@ -44,7 +50,7 @@ final class OpenDirectories implements AutoCloseable {
     } catch (NoSuchFileException absent) {
       createDirectories(directory.getParent());
       try {
-        Files.createDirectory(resolvePath(directory));
+        openParent(directory).createDirectory(directory.getName());
         createdDirectories.add(directory);
       } catch (FileAlreadyExistsException createdMeanwhile) {
         // Opening it checks its type.
@@ -58,17 +64,36 @@ final class OpenDirectories implements AutoCloseable {
     return createdDirectories;
   }
 
-  /** Returns the path of the entry {@code path}, whose last name may be a link. */
-  Path resolvePath(VolumePath path) throws IOException {
-    return openDirectory(path.getParent()).resolve(path.getName());
+  DirectoryHandle openParent(VolumePath path) throws IOException {
+    return openDirectory(path.getParent());
+  }
+
+  FileChannel openFile(VolumePath path, OpenOption... options) throws IOException {
+    return openParent(path).openFile(path.getName(), options);
+  }
+
+  void linkFile(VolumePath source, VolumePath target) throws IOException {
+    openParent(source).linkFile(source.getName(), openParent(target), target.getName());
+  }
+
+  void renameEntry(VolumePath source, VolumePath target) throws IOException {
+    openParent(source).renameEntry(source.getName(), openParent(target), target.getName());
+  }
+
+  void deleteEntry(VolumePath path) throws IOException {
+    // Windows deletes no open directory.
+    DirectoryHandle handle = handles.remove(path);
+    if (handle != null) {
+      handle.close();
+    }
+    openParent(path).deleteEntry(path.getName());
   }
 
   @Nullable BasicFileAttributes readAttributes(VolumePath path) throws IOException {
     try {
       return path.isRoot()
-          ? Files.readAttributes(openDirectory(path).getPath(), BasicFileAttributes.class)
-          : Files.readAttributes(
-              resolvePath(path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+          ? openDirectory(path).readOwnAttributes()
+          : openParent(path).readAttributes(path.getName());
     } catch (NoSuchFileException | NotDirectoryException absent) {
       return null;
     }

@@ -5,7 +5,6 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
-import hometree.platform.disk.PathDirectoryHandle;
 import hometree.platform.linux.LinuxPlatform;
 import hometree.platform.macos.MacOsPlatform;
 import hometree.platform.windows.WindowsPlatform;
@@ -71,9 +70,7 @@ public interface Platform {
   VolumeFileSystem openVolume(Path root);
 
   /** Opens {@code directory} for writing below it. */
-  default DirectoryHandle openDirectory(Path directory) throws IOException {
-    return new PathDirectoryHandle(directory, this::toLocalName);
-  }
+  DirectoryHandle openDirectory(Path directory) throws IOException;
 
   /** Runs {@code task} on the calling thread, with the lowest disk priority if there is one. */
   default void runWithIdleIoPriority(Runnable task) {
@@ -126,16 +123,13 @@ public interface Platform {
     return new LimitedProgramRunner();
   }
 
-  /** Returns whether {@link #findClientAccount} works on this system. */
-  default boolean knowsClientAccounts() {
-    return false;
+  /** Returns whether every browser of this system resolves the names below {@code localhost}. */
+  default boolean resolvesLocalhostSubdomains() {
+    return true;
   }
 
   /**
    * Returns who owns the end {@code client} of a connection, or null if the system does not tell.
    */
-  default @Nullable LocalAccount findClientAccount(
-      InetSocketAddress server, InetSocketAddress client) {
-    return null;
-  }
+  @Nullable LocalAccount findClientAccount(InetSocketAddress server, InetSocketAddress client);
 }

@@ -99,9 +99,7 @@ public final class ApiServer implements AutoCloseable {
     partIndexes = new PartIndexCache(node, lan::listGrants);
     url = "http://" + Address.of(address.getAddress(), listener.getPort());
     LoginCodes loginCodes = new LoginCodes(InstantSource.system());
-    // Without the accounts, another user could follow the redirect with a collected cookie.
-    browserOrigin =
-        Platform.detectPlatform().knowsClientAccounts() ? new BrowserOrigin(loginCodes) : null;
+    browserOrigin = BrowserOrigin.createOrigin(Platform.detectPlatform(), loginCodes);
     String pageUrl = browserOrigin == null ? url : browserOrigin.formatUrl(listener.getPort());
     routes =
         Stream.<Endpoints>of(

@@ -30,7 +30,8 @@ public enum Scenario {
     return switch (this) {
       case RECORDS -> Simulation.run(seed);
       case CLOCKS -> OtherClocksChangeNothing.runSeed(seed);
-      case FILES, DISKS, BLOCKED_DISKS, GENERATIONS -> SimulatedHousehold.runScenario(seed, promises, this);
+      case FILES, DISKS, BLOCKED_DISKS, GENERATIONS ->
+          SimulatedHousehold.runScenario(seed, promises, this);
       case PHONES -> PhoneSimulation.runSeed(seed);
     };
   }

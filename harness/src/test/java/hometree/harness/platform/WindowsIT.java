@@ -1,5 +1,6 @@
 package hometree.harness.platform;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -13,10 +14,12 @@ import hometree.harness.process.DeviceSpec;
 import hometree.harness.process.ProductLauncher;
 import java.awt.image.BufferedImage;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -267,6 +270,48 @@ class WindowsIT {
         .requireSuccess();
 
     assertThat(ImageIO.read(thumbnail.toFile()).getWidth()).isEqualTo(320);
+  }
+
+  @Test
+  void managedVolumeStoresReplacesAndDeletesEntries() throws IOException {
+    Path managed = Files.createDirectory(wine.resolvePath("managed"));
+    runOnWindows("volume", "add", "C:\\managed", "--name", "managed", "--managed");
+    Path source = writeFile(directory, "upload/日本/letter.txt", "letter");
+    queryWindows("put", source.getParent().toString(), "/Devices/pc/managed/papers");
+
+    assertThat(managed.resolve("papers/日本/letter.txt")).hasContent("letter");
+    assertThat(managed.resolve(".hometree/staging")).isEmptyDirectory();
+    assertThat(wine.runClass(WindowsProbe.class, "change", "C:\\changed").requireSuccess().stdout())
+        .isEqualTo("[file: new, version: old]");
+  }
+
+  @Test
+  void openDirectoryCannotBeSwappedForALink() throws IOException {
+    assertThat(wine.runClass(WindowsProbe.class, "swap", "C:\\swapped").requireSuccess().stdout())
+        .isEqualTo("while open: false, afterwards: true");
+  }
+
+  /** To Wine, a Linux process is one whose account is hidden, like that of another user. */
+  @Test
+  void webDavPasswordWorksOnlyForTheOwnAccount() throws IOException {
+    JsonNode share = new ObjectMapper().readTree(queryWindows("webdav", "--json"));
+    URI url = URI.create(share.path("url").asText());
+    String credentials = "user:" + share.path("password").asText();
+
+    assertThat(
+            wine.runClass(
+                    WindowsProbe.class,
+                    "request",
+                    url.toString(),
+                    Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
+                .requireSuccess()
+                .stdout())
+        .isEqualTo("HTTP/1.1 207");
+    assertThat(
+            wine.runProgram(
+                    "curl", "-sS", "-u", credentials, "-X", "PROPFIND", "-HDepth:0", url.toString())
+                .stdout())
+        .contains("another account");
   }
 
   @Test

@@ -5,6 +5,7 @@ import hometree.harness.process.ChildProcesses;
 import hometree.harness.process.CommandResult;
 import hometree.harness.process.ProductLauncher;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -91,6 +92,22 @@ final class WineMachine implements AutoCloseable {
   /** Runs {@code hometree.cmd arguments} to its end. */
   CommandResult runLauncher(String... arguments) {
     return runProgram(buildLauncherCommand(arguments));
+  }
+
+  /** Runs {@code mainClass}, which has no nested classes, beside the product's classes. */
+  CommandResult runClass(Class<?> mainClass, String... arguments) throws IOException {
+    String resource = mainClass.getName().replace('.', '/') + ".class";
+    Path file = resolvePath("classes/" + resource);
+    Files.createDirectories(file.getParent());
+    try (InputStream input = ClassLoader.getSystemResourceAsStream(resource)) {
+      byte[] bytes = input.readAllBytes();
+      bytes[CLASS_VERSION_OFFSET] = JAVA_24_CLASS_VERSION;
+      Files.write(file, bytes);
+    }
+    return runBatchFile(
+        "\"%%JAVA_HOME%%\\bin\\java\" %%HOMETREE_JAVA_OPTS%% -cp \"C:\\classes;C:\\%s\\lib\\app\\*\" %s %s"
+            .formatted(
+                INSTALLATION.replace('/', '\\'), mainClass.getName(), String.join(" ", arguments)));
   }
 
   /** Runs {@code lines} as a batch file, which keeps their quotes as typed. */

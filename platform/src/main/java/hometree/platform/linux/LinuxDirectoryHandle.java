@@ -2,6 +2,7 @@ package hometree.platform.linux;
 
 import hometree.platform.disk.NativeBuffer;
 import hometree.platform.disk.NativePaths;
+import hometree.platform.disk.PathDirectoryHandle;
 import hometree.platform.disk.Syscall;
 import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.FileName;
@@ -9,40 +10,23 @@ import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.util.List;
 
 /** A directory descriptor, which the JDK's file operations use through {@code /proc/self/fd}. */
-final class LinuxDirectoryHandle implements DirectoryHandle {
+final class LinuxDirectoryHandle extends PathDirectoryHandle {
   private static final int AT_FDCWD = -100;
   private static final int ENOTDIR = 20;
   private static final int O_DIRECTORY = Syscall.isArm() ? 0x4000 : 0x10000;
   private static final int O_NOFOLLOW = Syscall.isArm() ? 0x8000 : 0x20000;
 
   private final int descriptor;
-  private final Path path;
 
   private LinuxDirectoryHandle(int descriptor) {
+    super(Path.of("/proc/self/fd/" + descriptor));
     this.descriptor = descriptor;
-    path = Path.of("/proc/self/fd/" + descriptor);
   }
 
   static DirectoryHandle openDirectory(Path directory) throws IOException {
     return openAt(AT_FDCWD, NativePaths.getBytes(directory), 0);
-  }
-
-  @Override
-  public Path getPath() {
-    return path;
-  }
-
-  @Override
-  public Path resolve(FileName name) {
-    return NativePaths.resolve(path, List.of(name));
-  }
-
-  @Override
-  public FileName getName(Path entry) {
-    return NativePaths.getName(entry);
   }
 
   @Override

@@ -8,6 +8,7 @@ import hometree.platform.Programs;
 import hometree.platform.UserEnvironment;
 import hometree.platform.UserService;
 import hometree.platform.disk.NioFileSystem;
+import hometree.platform.disk.PathDirectoryHandle;
 import hometree.platform.fuse.FuseMount;
 import hometree.runtime.PageMemory;
 import hometree.scan.disk.DirectoryHandle;
@@ -44,7 +45,7 @@ public final class LinuxPlatform implements Platform {
   public DirectoryHandle openDirectory(Path directory) throws IOException {
     return hasKnownSyscallNumbers()
         ? LinuxDirectoryHandle.openDirectory(directory)
-        : Platform.super.openDirectory(directory);
+        : new PathDirectoryHandle(directory);
   }
 
   @Override
@@ -135,11 +136,6 @@ public final class LinuxPlatform implements Platform {
   private static boolean hasKnownSyscallNumbers() {
     return System.getProperty("os.name").equals("Linux")
         && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"));
-  }
-
-  @Override
-  public boolean knowsClientAccounts() {
-    return hasKnownSyscallNumbers();
   }
 
   @Override

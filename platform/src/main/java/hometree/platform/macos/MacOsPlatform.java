@@ -4,17 +4,21 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
+import hometree.platform.LocalAccount;
 import hometree.platform.Platform;
 import hometree.platform.Programs;
 import hometree.platform.UserEnvironment;
 import hometree.platform.UserService;
+import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.lang.foreign.Linker;
 import java.lang.foreign.SymbolLookup;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** macOS, which has no mount. */
 public final class MacOsPlatform implements Platform {
@@ -37,6 +41,11 @@ public final class MacOsPlatform implements Platform {
   public VolumeFileSystem openVolume(Path root) {
     DatalessFiles.disableDownloads(systemLibrary);
     return new MacOsFileSystem(root);
+  }
+
+  @Override
+  public DirectoryHandle openDirectory(Path directory) throws IOException {
+    return MacOsDirectoryHandle.openDirectory(directory, MacOsDirectoryHandle.OpenFlags.DARWIN);
   }
 
   @Override
@@ -65,5 +74,17 @@ public final class MacOsPlatform implements Platform {
   @Override
   public UserService getUserService(UserEnvironment environment) {
     return new LaunchdService(environment);
+  }
+
+  /** Safari leaves them to the system's resolver, which does not on all supported versions. */
+  @Override
+  public boolean resolvesLocalhostSubdomains() {
+    return false;
+  }
+
+  @Override
+  public @Nullable LocalAccount findClientAccount(
+      InetSocketAddress server, InetSocketAddress client) {
+    return MacOsSocketOwners.findClientAccount(server, client);
   }
 }

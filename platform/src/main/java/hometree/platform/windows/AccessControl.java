@@ -9,7 +9,7 @@ import java.nio.file.Path;
 
 /** Sets access control lists. */
 public final class AccessControl {
-  private static final long CURRENT_PROCESS_TOKEN = -4;
+  static final long CURRENT_PROCESS_TOKEN = -4;
   private static final int TOKEN_USER = 1;
   private static final int TOKEN_USER_BYTES = 128;
   private static final int SDDL_REVISION = 1;
@@ -20,7 +20,9 @@ public final class AccessControl {
   /** Gives only this process's user access to {@code path} and to what is created below it. */
   public static void restrictToUser(Path path) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      long definition = Win32.allocateString(arena, "D:P(A;OICI;FA;;;" + readUserSid(arena) + ")");
+      long definition =
+          Win32.allocateString(
+              arena, "D:P(A;OICI;FA;;;" + readUserSid(arena, CURRENT_PROCESS_TOKEN) + ")");
       MemorySegment output = arena.allocate(JAVA_LONG);
       Win32.ConvertStringSecurityDescriptorToSecurityDescriptorW.invoke(
               definition, SDDL_REVISION, output.address(), 0)
@@ -34,11 +36,11 @@ public final class AccessControl {
     }
   }
 
-  private static String readUserSid(Arena arena) throws IOException {
+  static String readUserSid(Arena arena, long token) throws IOException {
     MemorySegment user = arena.allocate(TOKEN_USER_BYTES, Long.BYTES);
     MemorySegment output = arena.allocate(JAVA_LONG);
     Win32.GetTokenInformation.invoke(
-            CURRENT_PROCESS_TOKEN, TOKEN_USER, user.address(), TOKEN_USER_BYTES, output.address())
+            token, TOKEN_USER, user.address(), TOKEN_USER_BYTES, output.address())
         .requireTrue("the process token");
     Win32.ConvertSidToStringSidW.invoke(user.get(JAVA_LONG, 0), output.address())
         .requireTrue("the user's SID");

@@ -14,6 +14,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
@@ -28,6 +30,7 @@ public enum Win32 {
   AssignProcessToJobObject,
   CancelIoEx,
   CloseHandle,
+  CloseServiceHandle("advapi32"),
   CommandLineToArgvW("shell32"),
   ConvertSidToStringSidW("advapi32"),
   ConvertStringSecurityDescriptorToSecurityDescriptorW("advapi32"),
@@ -39,16 +42,24 @@ public enum Win32 {
   GetCommandLineW,
   GetConsoleOutputCP,
   GetDriveTypeW,
+  GetExtendedTcpTable("iphlpapi"),
   GetFileInformationByHandle,
   GetFileInformationByHandleEx,
   GetOverlappedResult,
   GetTokenInformation("advapi32"),
   GetVolumeInformationByHandleW,
   LocalFree,
+  NtCreateFile("ntdll"),
+  NtSetInformationFile("ntdll"),
   OpenEventW,
   OpenProcess,
+  OpenProcessToken("advapi32"),
+  OpenSCManagerW("advapi32"),
+  OpenServiceW("advapi32"),
+  QueryServiceStatusEx("advapi32"),
   ReadDirectoryChangesW,
   ReadFile,
+  RtlNtStatusToDosError("ntdll"),
   SetConsoleOutputCP,
   SetEvent,
   SetFileSecurityW("advapi32"),
@@ -59,7 +70,7 @@ public enum Win32 {
 
   public static final int INFINITE = -1;
 
-  private static final int MAX_ARGUMENT_COUNT = 8;
+  private static final int MAX_ARGUMENT_COUNT = 11;
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
   private static final long LAST_ERROR_OFFSET =
       CALL_STATE.byteOffset(PathElement.groupElement("GetLastError"));
@@ -91,12 +102,22 @@ public enum Win32 {
       return value;
     }
 
+    /** For a function that returns an NTSTATUS. */
+    void requireSuccessStatus(Object subject) throws IOException {
+      if ((int) value < 0) {
+        new Result(0, (int) RtlNtStatusToDosError.invoke(value).value()).requireTrue(subject);
+      }
+    }
+
     private IOException createFailure(String subject) {
       return switch (errorCode) {
         // File, path or drive not found; drive not ready; invalid name; no directory; being
         // deleted.
         case 2, 3, 15, 21, 123, 267, 303 -> new NoSuchFileException(subject);
         case 5 -> new AccessDeniedException(subject);
+        case 80, 183 -> new FileAlreadyExistsException(subject);
+        case 112 -> new FileSystemException(subject, null, "No space left on device");
+        case 145 -> new DirectoryNotEmptyException(subject);
         case 32, 33 -> new FileSystemException(subject, null, "another program has locked it");
         default -> new FileSystemException(subject, null, "Windows error " + errorCode);
       };

@@ -35,8 +35,13 @@ public final class WindowsFileSystem extends DirectoryFileSystem {
   public WindowsFileSystem(Path root) {
     super(root);
     this.root = root;
-    String text = root.toString().endsWith("\\") ? root.toString() : root + "\\";
-    rootPrefix = "\\\\?\\" + (text.startsWith("\\\\") ? "UNC" + text.substring(1) : text);
+    rootPrefix = toExtendedPath(root);
+  }
+
+  /** Returns {@code directory} with the prefix that lifts the length limit, and a separator. */
+  static String toExtendedPath(Path directory) {
+    String text = directory.toString().endsWith("\\") ? directory.toString() : directory + "\\";
+    return "\\\\?\\" + (text.startsWith("\\\\") ? "UNC" + text.substring(1) : text);
   }
 
   @Override

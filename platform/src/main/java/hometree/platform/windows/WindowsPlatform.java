@@ -5,12 +5,15 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
+import hometree.platform.LocalAccount;
 import hometree.platform.Platform;
 import hometree.platform.UserEnvironment;
 import hometree.platform.UserService;
+import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +51,11 @@ public final class WindowsPlatform implements Platform {
   @Override
   public VolumeFileSystem openVolume(Path root) {
     return new WindowsFileSystem(root);
+  }
+
+  @Override
+  public DirectoryHandle openDirectory(Path directory) throws IOException {
+    return WindowsDirectoryHandle.openDirectory(directory);
   }
 
   @Override
@@ -102,5 +110,10 @@ public final class WindowsPlatform implements Platform {
   @Override
   public ProgramRunner getProgramRunner() {
     return new WindowsProgramRunner();
+  }
+
+  @Override
+  public LocalAccount findClientAccount(InetSocketAddress server, InetSocketAddress client) {
+    return WindowsSocketOwners.findClientAccount(server, client);
   }
 }

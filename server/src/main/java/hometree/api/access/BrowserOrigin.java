@@ -2,10 +2,12 @@ package hometree.api.access;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.platform.Platform;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.server.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only origin from which a browser may use the loopback listener. Another user who binds the
@@ -20,8 +22,13 @@ public final class BrowserOrigin {
       HexFormat.of().toHexDigits(new SecureRandom().nextLong()) + ".localhost";
   private final LoginCodes codes;
 
-  public BrowserOrigin(LoginCodes codes) {
+  private BrowserOrigin(LoginCodes codes) {
     this.codes = codes;
+  }
+
+  /** Returns null if a browser of {@code platform} could not reach the origin. */
+  public static @Nullable BrowserOrigin createOrigin(Platform platform, LoginCodes codes) {
+    return platform.resolvesLocalhostSubdomains() ? new BrowserOrigin(codes) : null;
   }
 
   /** Returns the origin's URL without a trailing slash. */
