@@ -25,4 +25,17 @@ That user can also serve a page or a service worker, which has the origin, the c
 At an old origin the cookie only obtains a redirect, and only for a navigation, whose target no script can read: a worker gets an opaque response, and a window is cross-origin. `Sec-Fetch-Site` tells browsers from other programs, which run no planted script and keep working.
 The cost: an open tab reloads after a restart, and the browser must resolve `*.localhost`, as Chromium and Firefox do themselves.
 
-On macOS and Windows the other user could follow the redirect with the collected cookie, so nothing changes there until their accounts are checked. `cases/access/planted_script_uses_session.py` plants a page and a worker in Chromium.
+`cases/access/planted_script_uses_session.py` plants a page and a worker in Chromium.
+
+## macOS and Windows
+
+The redirect is safe only if the other user cannot follow it with the collected cookie, so both needed the account of a connection.
+
+| System | Source | Limits |
+|---|---|---|
+| Windows | `GetExtendedTcpTable` gives the process, and its token the user | Another user's token cannot be read, so no other account can be admitted. Explorer connects through the WebClient service, which counts as a system service, as davfs2 does. Tested under Wine, where a Linux process stands for the other user; the service's branch has never run |
+| macOS | The table `net.inet.tcp.pcblist_n` has each socket's user ID | Its layout is private. If it does not attribute the listener to this process's user, it is not used, so a changed layout cannot lock the owner out. Tested only on tables that the test builds |
+
+`lsof` was rejected because it starts a process for each connection.
+
+**Open: the planted script on macOS.** Safari passes `RANDOM.localhost` to the system's resolver, which on older versions knows only `localhost`. Of the loopback addresses, macOS configures only 127.0.0.1 and ::1, so no other origin is both new and reachable.

@@ -5,7 +5,7 @@ and a paired phone must write only in its directory. The options below were weig
 
 | Question | Options | Choice and reason |
 |---|---|---|
-| Staying inside the root | `SecureDirectoryStream`; native `*at` calls; a descriptor used through `/proc/self/fd` | The last. The first has no `mkdir` or `link`, and the second repeats the JDK's file operations. Other systems check each directory without a descriptor |
+| Staying inside the root | `SecureDirectoryStream`; native `*at` calls; a descriptor used through `/proc/self/fd` | The last. The first has no `mkdir` or `link`, and the second repeats the JDK's file operations. [Other systems](#macos-and-windows) lack `/proc` |
 | Keeping the old file | Two renames and an intent log; a hard link, then one rename | The link. Two renames leave an instant without the name, and need recovery. exFAT has no links, so there the old file is copied |
 | Few syncs for many files | `syncfs`; concurrent fsyncs | Concurrent fsyncs, which the journal commits together. `syncfs` also waits for every other program's writes |
 | Who writes the record | The upload, in its own transaction; the scanner, on request | The scanner. It stays the only writer, so markers, drives, identity and capture dates need no second implementation. It costs a second commit for the digest, which a group of files shares |
@@ -14,6 +14,19 @@ and a paired phone must write only in its directory. The options below were weig
 | Identity of a resumed upload | Its SHA-256; its path and size | Path and size, with the digest in the last part. Hashing then overlaps sending, and a picker that changes mtimes does no harm |
 | tus | The library; `offset` on one `PUT` | `offset`. The library stores the parts where they arrive, and that member is often not the host |
 | Expiry of versions | After a time if another copy exists; never | Never. The other copy can vanish afterwards, and versions count towards the quota |
+
+## macOS and Windows
+
+At first they only checked each directory before using its path, so a swap for a link in between redirected the write. `DirectoryHandle` now has operations on names instead of paths.
+
+| System | Option | Verdict |
+|---|---|---|
+| macOS | `/dev/fd/N/name`, or `/.vol/DEVICE/INODE/name` | The first is no directory there. The second is translated into a path, and exFAT lacks it |
+| | `SecureDirectoryStream`, which JDK 24 added there, and a second descriptor for `mkdirat` and `linkat` | Chosen. The calls are POSIX, so the tests run them on Linux |
+| Windows | Handles that deny renaming, with the JDK's operations by path | Not enough: an empty directory can become a junction in place, with an access right that no sharing mode denies |
+| | Those handles, and `NtCreateFile` and `NtSetInformationFile` relative to them | Chosen. A `FileChannel` needs a path, so a relative handle of the file keeps its directory from being empty meanwhile. Tested under Wine, which has no junctions |
+
+On Windows, listings and attributes are still read by path. A junction can falsify those, but no write follows it.
 
 ## Wrong guesses
 
