@@ -49,6 +49,10 @@ final class BlobColumn {
     return offsets.get(index);
   }
 
+  int getLength(int index) {
+    return (int) (getStart(index + 1) - getStart(index));
+  }
+
   void readStarts(int[] indexes, int count, long[] target) {
     offsets.getAll(indexes, count, target);
   }

@@ -15,6 +15,9 @@ import java.util.List;
 public final class IndexCompaction {
   private static final int BATCH_ROWS = 4096;
 
+  /** A batch ends after this many bytes of values, which it holds on the heap several times. */
+  private static final int BATCH_BYTES = 2 << 20;
+
   final RecordTable target;
 
   private final RecordTable source;
@@ -82,22 +85,32 @@ public final class IndexCompaction {
   private int copyNextRows(int startRow, int endRow, boolean areTombstones) {
     int count = 0;
     int row = startRow;
-    for (; row < endRow && count < BATCH_ROWS; row++) {
+    long byteCount = 0;
+    List<RecordState> states = new ArrayList<>();
+    for (; row < endRow && count < BATCH_ROWS && byteCount < BATCH_BYTES; row++) {
       if (areTombstones ? mapping.isTombstone(row) : mapping.isRetained(row)) {
         rows[count++] = row;
+        byteCount += source.countBlobBytes(row);
+        if (losesHistory(row)) {
+          states.add(source.readState(row));
+          byteCount +=
+              states.getLast().streamRevisions().mapToLong(each -> each.body().data().length).sum();
+        }
       }
     }
-    copyBatch(count, areTombstones);
+    copyBatch(count, areTombstones, states);
     return row;
   }
 
-  private void copyBatch(int count, boolean areTombstones) {
+  /** {@code states} are those of the rows for which {@link #losesHistory} holds. */
+  private void copyBatch(int count, boolean areTombstones, List<RecordState> states) {
     RowBlock<RecordState> block = new RowBlock<>(source.catalog, List.of(), count);
     source.readWinners(rows, count, block);
     for (int index = 0; areTombstones && index < count; index++) {
       block.revisionHashes[index] &= RecordTable.SHORT_HASH_MASK;
     }
-    RowBlock<RecordState> histories = encodeHistories(count);
+    RowBlock<RecordState> histories = new RowBlock<>(source.catalog, states);
+    states.forEach(state -> histories.addState(state, false));
     int historyIndex = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
@@ -116,19 +129,6 @@ public final class IndexCompaction {
           (int) block.flags[index]);
     }
     target.appendWinners(block, 0, count);
-  }
-
-  /** Encodes the whole state of each row of the batch for which {@link #losesHistory} holds. */
-  private RowBlock<RecordState> encodeHistories(int count) {
-    List<RecordState> states = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
-      if (losesHistory(rows[index])) {
-        states.add(source.readState(rows[index]));
-      }
-    }
-    RowBlock<RecordState> block = new RowBlock<>(source.catalog, states);
-    states.forEach(state -> block.addState(state, false));
-    return block;
   }
 
   /** Returns whether the history of {@code row} is in previous rows that are not copied. */

@@ -591,6 +591,11 @@ public final class RecordTable {
     revisionHashes.getAll(rows, count, block.revisionHashes);
   }
 
+  /** Returns the bytes that {@code row} has in the columns of variable length. */
+  int countBlobBytes(int row) {
+    return data.getLength(row) + details.getLength(row);
+  }
+
   int getRevisionHash(int row) {
     int stored = (int) revisionHashes.get(row);
     return (stored & ~SHORT_HASH_MASK) == 0 && isCompactTombstone(row)

@@ -78,6 +78,26 @@ class IndexCompactionTest {
     assertEqualsReference();
   }
 
+  /** The 200 notes have 32 MB with their histories, which a small device's heap cannot spare. */
+  @Test
+  void longHistoriesOfLargeValuesAreCopiedInManyBatches() {
+    for (int entityIndex = 0; entityIndex < 200; entityIndex++) {
+      Id entity = new Id(STREAM.stream(), ++sequence);
+      applyChange(RecordKey.ofEntity(entity), entity, createFileBody());
+      for (int editIndex = 0; editIndex < 10; editIndex++) {
+        Body note = Body.ofText(String.valueOf(editIndex).repeat(16_000));
+        applyChange(new RecordKey(entity, "note"), new Id(STREAM.stream(), ++sequence), note);
+      }
+    }
+    AtomicInteger batchCount = new AtomicInteger();
+    IndexCompaction compaction = new IndexCompaction(index.createSnapshot());
+    compaction.copySnapshot(batchCount::incrementAndGet);
+    index.replaceTable(compaction);
+
+    assertThat(batchCount).hasValueGreaterThan(10);
+    assertEqualsReference();
+  }
+
   @Test
   void compactionOfAnotherTableChangesNothing() {
     applyRandomChanges(100);
