@@ -280,6 +280,10 @@ public final class Transaction {
                 leaf -> leaf.timestamp() < timestamp && parentTimestamps.contains(leaf.timestamp()))
             .map(Revision::id)
             .toList();
+    if (parents.stream().anyMatch(id -> snapshot.covers(id) && !superseded.contains(id))) {
+      // A replica that had this edit without a parent's successor would show that parent again.
+      leaves.stream().map(Revision::id).filter(snapshot::covers).forEach(this::addDependency);
+    }
     Change change = addChange(key, body, timestamp, superseded);
     trackChange(state, change);
     return change.revision().id();
