@@ -91,19 +91,26 @@ class RestoredVolumeTest extends IdentityTestBase {
 
   @Test
   void bothFilesKeepTheResolutionOfTheirConflict() {
-    Id backup = getId(laptop, "b/trip/photo");
-    putNote(laptop, backup, "first");
+    putNote(laptop, getId(laptop, "b/trip/photo"), "first");
     putNote(laptop, getId(laptop, "a/trip/photo"), "second");
     removeBackupVolume();
-    laptop.replica.write(transaction -> {
-      AnnotationWriter writer = new AnnotationWriter(transaction, getId(laptop, "a/trip/photo"));
-      writer.supersedeLeaves(
-          Fields.NOTE,
-          Body.ofText("resolved"),
-          writer.readLeaves(Fields.NOTE).stream().map(leaf -> leaf.id()).toList());
-      return backup;
-    });
+    resolveNotes(laptop, getId(laptop, "a/trip/photo"));
     restoreBackupVolume();
+
+    assertThat(readNote("a/trip/photo")).isEqualTo("resolved");
+    assertThat(readNote("b/trip/photo")).isEqualTo("resolved");
+  }
+
+  @Test
+  void bothFilesKeepAResolutionThatWasConcurrentWithTheRestoration() {
+    putNote(laptop, getId(laptop, "b/trip/photo"), "first");
+    putNote(laptop, getId(laptop, "a/trip/photo"), "second");
+    removeBackupVolume();
+    TestDevice nas = createSyncedDevice("nas");
+    restoreBackupVolume();
+    resolveNotes(nas, getId(laptop, "a/trip/photo"));
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
 
     assertThat(readNote("a/trip/photo")).isEqualTo("resolved");
     assertThat(readNote("b/trip/photo")).isEqualTo("resolved");
@@ -210,6 +217,17 @@ class RestoredVolumeTest extends IdentityTestBase {
   private void restoreBackupVolume() {
     laptop.volumes.restoreVolume("b");
     scanAndHash(laptop);
+  }
+
+  private static void resolveNotes(TestDevice device, Id entry) {
+    device.replica.write(transaction -> {
+      AnnotationWriter writer = new AnnotationWriter(transaction, entry);
+      writer.supersedeLeaves(
+          Fields.NOTE,
+          Body.ofText("resolved"),
+          writer.readLeaves(Fields.NOTE).stream().map(leaf -> leaf.id()).toList());
+      return entry;
+    });
   }
 
   private static void putNote(TestDevice device, Id entry, String text) {

@@ -267,9 +267,36 @@ public final class Component {
                 side.contains(origin.key().subject()) != side.contains(origin.body().parent()));
   }
 
-  /** Returns whether a member stores an edit that a person made on a member of {@code other}. */
+  /**
+   * Returns whether a member stores an edit that a person made on a member of {@code other}, or one
+   * that has superseded the only value of {@code other}.
+   */
   public boolean storesEditOf(Component other) {
-    return streamOrigins().anyMatch(origin -> other.containsMember(origin.body().parent()));
+    List<Revision> otherLeaves = other.streamAnnotationLeaves().toList();
+    return streamOrigins().anyMatch(origin -> other.containsMember(origin.body().parent()))
+        || otherLeaves.stream()
+            .filter(marker ->
+                otherLeaves.stream()
+                    .filter(leaf -> leaf.key().field().equals(marker.key().field()))
+                    .allMatch(leaf -> leaf.body().isMarker()))
+            .anyMatch(this::storesEditWithMarker);
+  }
+
+  private Stream<Revision> streamAnnotationLeaves() {
+    return annotationRows.intStream().boxed().flatMap(row -> readState(row).leaves().stream());
+  }
+
+  /** An edit follows its markers in one stream. */
+  private boolean storesEditWithMarker(Revision marker) {
+    return annotationRows
+        .intStream()
+        .boxed()
+        .flatMap(row -> readState(row).streamRevisions())
+        .anyMatch(edit ->
+            !edit.body().isMarker()
+                && edit.key().field().equals(marker.key().field())
+                && edit.id().stream() == marker.id().stream()
+                && edit.id().sequence() > marker.id().sequence());
   }
 
   /** Returns whether a person has rejected an edge between this component and {@code other}. */

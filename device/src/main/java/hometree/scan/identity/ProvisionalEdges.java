@@ -50,7 +50,8 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
       Id member = withdrawal.key().subject();
       Id other = withdrawal.body().parent();
       // The edit was concurrent with the withdrawal.
-      if (component.storesEditOf(Component.of(snapshot, other))
+      Component separated = Component.of(snapshot, other);
+      if ((component.storesEditOf(separated) || separated.storesEditOf(component))
           && (isHosted(member) || isHosted(other))
           && Edges.canConnect(snapshot, member, other)) {
         edits.accept(transaction -> Edges.connectEntries(transaction, member, other));
