@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Id;
 import hometree.tree.identity.AnnotationWriter;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,14 +86,13 @@ class ArrivalEvidenceTest extends IdentityTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void lateMtimeProvesLongVacancyOnlyOnWatchedVolume(boolean isWatched) throws Exception {
+  void lateMtimeProvesLongVacancy(boolean isWatched) throws Exception {
     laptop.faults.reportsWatched = isWatched;
     runAndScan("rm a/trip/photo");
     setRecordAge(Duration.ofMinutes(-1));
     runAndScan("echo saved twice > a/trip/photo; touch -d '1 minute' a/trip/photo");
 
-    assertThat(laptop.listTags(getId(laptop, "a/trip/photo")))
-        .isEqualTo(isWatched ? List.of() : List.of("file"));
+    assertThat(laptop.listTags(getId(laptop, "a/trip/photo"))).isEmpty();
   }
 
   @Test

@@ -8,6 +8,8 @@ import hometree.testing.Waiting;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The defined outcomes of histories after which the disks and records do not tell where a file
@@ -209,9 +211,9 @@ class IdentityLimitsTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/first");
   }
 
-  /** Without notifications, a scan can miss the first new version of a saved file. */
+  /** It may also be the second version of a saved file, whose first no scan has seen. */
   @Test
-  void pathThatIsFilledAfterAMinuteIsASaveOnAnUnwatchedVolume() throws Exception {
+  void pathThatIsFilledAfterAMinuteOnAnUnwatchedVolumeIsSuggested() throws Exception {
     setRecordAge(Duration.ofMinutes(1));
     runScript("mkdir a; touch a/other; echo beach > a/photo");
     addVolumes(laptop, "a");
@@ -220,13 +222,12 @@ class IdentityLimitsTest extends IdentityTestBase {
     setRecordAge(Duration.ZERO);
     runAndScan("echo unrelated > a/photo");
 
-    assertThat(listTaggedPaths(laptop, "deleted")).containsExactly("a/photo");
+    assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();
+    assertThat(listSuggestedPaths(laptop)).containsExactly("a/photo");
   }
 
-  /** The old content under a backup name shows a save, whose first new version a scan may miss. */
   @Test
-  void fileAtThePathOfOneThatMovedAndWasSavedUnscannedIsASaveOnAnUnwatchedVolume()
-      throws Exception {
+  void laterFileAtThePathOfOneThatMovedAndWasSavedUnscannedGetsNoTag() throws Exception {
     setRecordAge(Duration.ofMinutes(1));
     runScript("mkdir a b; touch a/other; echo beach > a/photo");
     addVolumes(laptop, "a", "b");
@@ -235,7 +236,7 @@ class IdentityLimitsTest extends IdentityTestBase {
     setRecordAge(Duration.ZERO);
     runAndScan("echo unrelated > a/photo");
 
-    assertThat(listTaggedPaths(laptop, "moved")).containsExactly("a/photo", "b/photo~");
+    assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/photo~");
   }
 
   /** Until the inode returns, the swap looks like a save through the temporary file {@code new}. */
@@ -256,13 +257,29 @@ class IdentityLimitsTest extends IdentityTestBase {
         });
   }
 
-  /** The order of two volumes' records does not tell which file is the copy. */
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "echo notes > a/selection/notes"})
+  void deletedDirectoryDoesNotMatchOneThatHadItsFilesFirst(String setUpScript) throws Exception {
+    runScript("mkdir -p a/selection b/all; touch a/other; echo beach > b/all/photo");
+    runScript(setUpScript);
+    addVolumes(laptop, "a", "b");
+    setRecordAge(Duration.ofSeconds(-1));
+    addTag(laptop, "a/selection", "deleted");
+    setRecordAge(Duration.ofSeconds(-2));
+    runAndScan("cp -p b/all/photo a/selection; rm -f a/selection/notes", "rm -r a/selection");
+
+    assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();
+    assertThat(listSuggestedPaths(laptop)).containsExactly("b/all");
+  }
+
+  /** No record shows that the source ever lacked the files, so either may be the copy. */
   @Test
-  void deletedDirectoryMatchesANewOneWithItsFiles() throws Exception {
+  void directoryThatIsFirstTaggedWithCopiedFilesMatchesANewOneWithThem() throws Exception {
     runScript("mkdir -p a/selection b/all; touch a/other; echo beach > b/all/photo");
     addVolumes(laptop, "a", "b");
+    runAndScan("cp -p b/all/photo a/selection");
     addTag(laptop, "a/selection", "deleted");
-    runAndScan("cp -p b/all/photo a/selection", "rm -r a/selection");
+    runAndScan("true", "rm -r a/selection");
 
     assertThat(listTaggedPaths(laptop, "deleted")).containsExactly("b/all");
   }

@@ -400,7 +400,7 @@ final class DirectoryMatcher {
 
   /**
    * Under another name, no file may have reached {@code candidate} after {@code
-   * latestArrivalMillis}, or from a directory that still exists.
+   * latestArrivalMillis}, from a directory that still exists, or before it reached {@code source}.
    */
   private boolean isCopyOf(
       Source source,
@@ -419,7 +419,8 @@ final class DirectoryMatcher {
         presentCount++;
         hasForeignFile |=
             snapshot.getTable().readWinner(row).timestamp() > latestArrivalMillis
-                || isMovedFromLiveDirectory(candidate, new FileName(file.names().getFirst()));
+                || isMovedFromLiveDirectory(candidate, new FileName(file.names().getFirst()))
+                || wasLackingAfter(source, file, snapshot.getTable().readWinner(row));
         long millis = snapshot.getTable().getModifiedMillis(row);
         recentCount +=
             isFirstWrittenBetween(
@@ -495,6 +496,43 @@ final class DirectoryMatcher {
                       && table.getSize(row) == file.size()
                       && Source.isSameTime(table.getModifiedMillis(row), file.modifiedMillis());
                 }));
+  }
+
+  /**
+   * Returns whether the process that recorded {@code copy} later saw that {@code source} did not
+   * have {@code file} yet. A directory without files has an anchor and no sample.
+   */
+  private boolean wasLackingAfter(Source source, SampledFile file, Revision copy) {
+    List<Revision> samples = listRevisions(source, Fields.SAMPLE);
+    Stream<Revision> anchorBeforeSamples =
+        listRevisions(source, Fields.ANCHOR).stream()
+            .limit(1)
+            .filter(anchor -> samples.stream().allMatch(sample -> isAfter(sample, anchor)));
+    Stream<Revision> samplesBeforeFile =
+        samples.stream()
+            .takeWhile(revision -> {
+              DirectorySample sample = DirectorySample.decodeSample(revision);
+              return !sample.isFull()
+                  && sample.files().stream()
+                      .noneMatch(
+                          other -> listNames(other).indexOf(listNames(file).getFirst()) == 0);
+            });
+    return Stream.concat(anchorBeforeSamples, samplesBeforeFile)
+        .anyMatch(witness -> isAfter(witness, copy));
+  }
+
+  /** Returns the retained revisions of a property of {@code source}, oldest first. */
+  private List<Revision> listRevisions(Source source, String field) {
+    return Stream.ofNullable(snapshot.findState(new RecordKey(source.id(), field)))
+        .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
+        .sorted()
+        .toList();
+  }
+
+  /** One transaction has one timestamp, and a salvage repeats old revisions late in a stream. */
+  private static boolean isAfter(Revision revision, Revision other) {
+    return EntryHistory.isLaterInStream(revision, other)
+        && revision.timestamp() > other.timestamp();
   }
 
   /** Returns whether the child {@code name} of {@code directory} has a live previous parent. */
