@@ -87,6 +87,10 @@ final class AnnotationActions {
       AnnotationWrite write =
           log.addAttempt(device, target, field, kept.value(), leaves, mayBeOnTarget);
       write.listingEvidence.retainAll(listingEvidence);
+      // A resolution names no entry, so it leaves with the values if their edge is withdrawn.
+      if (leaves.stream().noneMatch(leaf -> isCarriedBy(field, leaf, target))) {
+        write.carriers.clear();
+      }
       if (client.resolveConflict(
           kept, leaves.stream().filter(leaf -> !leaf.equals(kept)).toList())) {
         recordAcknowledgement(write, entry);
@@ -107,6 +111,11 @@ final class AnnotationActions {
     if (client.writeField(entry.id(), field, value, winner)) {
       recordAcknowledgement(write, entry);
     }
+  }
+
+  private boolean isCarriedBy(String field, Leaf leaf, LogicalEntry entry) {
+    AnnotationWrite source = log.findSource(field, leaf);
+    return source == null || source.carriers.contains(entry);
   }
 
   /** A detachment may copy each value to the other side, as an edit that has seen nothing. */

@@ -89,6 +89,10 @@ final class Families {
     return listIndistinguishableEntries().contains(entry) || isLinkAmbiguous(entry);
   }
 
+  boolean hasHardLink(LogicalEntry file) {
+    return linkedFiles.contains(file);
+  }
+
   /** Returns whether {@link #isLinkAmbiguous} holds for a file in the family of {@code entry}. */
   boolean hasAmbiguousLink(LogicalEntry entry) {
     return newlyLinkedFiles.stream()

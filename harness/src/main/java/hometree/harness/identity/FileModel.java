@@ -140,10 +140,12 @@ final class FileModel {
     if (families.hasNewDetachment(entry)) {
       usable.clear();
     } else if (families.isAmbiguous(entry)) {
-      // A device decides between a save and a move from what its own volumes hold.
+      // A device decides between a save and a move from what its own volumes hold. A save and
+      // a copy of a hard link leave the same disks as a rotation and a move.
       boolean isDigestUsable =
           entry.getRoot().device == Objects.requireNonNull(entry.listedRoot).device
-              && !families.hasAmbiguousLink(entry);
+              && !families.hasAmbiguousLink(entry)
+              && !families.hasHardLink(entry);
       boolean isPathUsable = !entry.wasVacant && !families.hasAmbiguousLink(entry);
       usable.removeIf(kind ->
           !(kind == Evidence.DIGEST ? isDigestUsable : kind == Evidence.PATH && isPathUsable));

@@ -99,6 +99,7 @@ final class FileOperations {
       copy = createFile(parent, name, source.getStorage().bytes);
       setModifiedMillis(copy, source.getStorage().modifiedMillis);
     }
+    copy.original = source.original;
     if (!parent.getRoot().hasBirthTimes && !source.evidence.contains(INODE)) {
       // The copy may reuse the inode number that the source has just left, and so pass for it.
       source.evidence.clear();
@@ -133,6 +134,10 @@ final class FileOperations {
         parent,
         entry.isDirectory() || name.equals(entry.name) ? preserved : EnumSet.of(DIGEST),
         preserved);
+    if (entry.isDirectory() && !name.equals(entry.name) && isWithinCopyOf(parent, entry)) {
+      // Sorting the copy's files into a new subdirectory leaves the same disks.
+      entry.evidence.remove(METADATA);
+    }
     Runnable adoptCopies = duplicateInodes(entry, parent.getPath() + "/" + name, keepsMtimes);
     afterCopy.run();
     unlinkRecursively(entry, entry.getPath());
@@ -172,6 +177,12 @@ final class FileOperations {
     entry.wasVacant = true;
     model.listChildren(entry).forEach(child -> unlinkRecursively(child, path + "/" + child.name));
     addStep(() -> disks.deleteEntry(path));
+  }
+
+  private boolean isWithinCopyOf(LogicalEntry directory, LogicalEntry entry) {
+    return !model
+        .listEntries(copy -> copy.original.equals(entry.original) && directory.isWithin(copy))
+        .isEmpty();
   }
 
   private void noteMove(

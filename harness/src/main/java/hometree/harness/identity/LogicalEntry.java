@@ -37,6 +37,9 @@ final class LogicalEntry {
   /** For a root, the devices that had the disk before {@link #device}. */
   final Set<Integer> pastDevices = new HashSet<>();
 
+  /** The entry of which this is a copy, directly or not; otherwise itself. */
+  LogicalEntry original = this;
+
   @Nullable LogicalEntry parent;
   String name;
 
