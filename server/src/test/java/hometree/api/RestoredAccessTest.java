@@ -339,6 +339,22 @@ class RestoredAccessTest extends PairedClientFixture {
     owner.get("/v1/list?path=/Shared").assertProblem(503, "replica_behind");
   }
 
+  /** A disk that has not answered by the crash holds the same as one that was rolled back. */
+  @Test
+  void rollbackAfterACrashBeforeAnyDiskHasAnsweredContinuesFromTheSnapshot() throws IOException {
+    device.enrolDevice(temporary.resolve("laptop"), "laptop").close();
+    Path witness = disk.resolve(".hometree/witness");
+    Path backup = createBackup();
+    byte[] beforeEdit = Files.readAllBytes(witness);
+    owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
+    device.close();
+    Files.write(witness, beforeEdit);
+    rollBackSnapshot(backup);
+
+    assertThat(owner.get("/v1/list?path=/Shared").requireJson().findValuesAsText("name"))
+        .contains("Songs");
+  }
+
   private static byte[] readBytes(Path file) {
     try {
       return Files.readAllBytes(file);
