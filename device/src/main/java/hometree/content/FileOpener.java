@@ -103,9 +103,15 @@ final class FileOpener {
   }
 
   private OpenedFile openOwnerOrCache(ListedFile file, long firstPosition, ReadDeadline deadline) {
-    if (!localFiles.isAvailableOrBlocked(file.volumeId())) {
-      return remoteFiles.openNewest(file, firstPosition, deadline);
+    OpenedFile local = localFiles.isAvailableOrBlocked(file.volumeId()) ? openLocal(file) : null;
+    if (local != null) {
+      return local;
     }
+    return remoteFiles.openNewest(file, firstPosition, deadline);
+  }
+
+  /** Returns null if the disk does not answer and another device has become its host. */
+  private @Nullable OpenedFile openLocal(ListedFile file) {
     Supplier<OpenedFile> opening =
         () -> provider.openNewest(file.getKey().file(), file.revision().id());
     try {
@@ -113,9 +119,14 @@ final class FileOpener {
           ? DiskQueue.callWithoutBlockedDisks(opening)
           : opening.get();
     } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.OWNER_UNREACHABLE) {
+        throw e;
+      }
       // The drive may block, or have been unplugged a moment ago.
-      OpenedFile cached =
-          e.getCode() == ErrorCode.OWNER_UNREACHABLE ? remoteFiles.openCached(file) : null;
+      if (!file.volume().host().equals(replica.getDeviceId())) {
+        return null;
+      }
+      OpenedFile cached = remoteFiles.openCached(file);
       if (cached == null) {
         throw e;
       }

@@ -387,6 +387,16 @@ class ContentReadTest extends ContentTestBase {
   }
 
   @Test
+  void formerHostThatStillCountsADriveAsAttachedReadsFromItsNextHost() {
+    Id file = phone.volume.createFile("a", OLD_BYTES);
+    household.replicateAll();
+    laptop.volume.formerVolumeId = phone.volume.volumeId;
+    laptop.volume.isMountPointEmpty = true;
+
+    assertThat(laptop.readFile(file)).isEqualTo(OLD_BYTES);
+  }
+
+  @Test
   void scanProgressOfAConnectedHostIsReported() {
     ScanProgress scan = new ScanProgress(nas.volume.volumeId, 300, 1000);
     DeviceId host = nas.replica.getDeviceId();

@@ -41,6 +41,9 @@ final class MemoryVolume implements LocalFiles {
   /** The volume counts as available, but its disk is absent. */
   volatile boolean isMountPointEmpty;
 
+  /** A drive that has moved to another host, and whose scanner here has not noticed yet. */
+  volatile Id formerVolumeId = Id.NONE;
+
   volatile List<ScanProgress> runningScans = List.of();
   volatile Runnable beforeOpen = () -> {};
   volatile Runnable beforeRead = () -> {};
@@ -112,7 +115,8 @@ final class MemoryVolume implements LocalFiles {
 
   @Override
   public boolean isAvailable(Id volume) {
-    return attached && volume.equals(volumeId);
+    return (attached && volume.equals(volumeId))
+        || (!volume.isNone() && volume.equals(formerVolumeId));
   }
 
   @Override
