@@ -29,8 +29,13 @@ public final class Bitmaps {
     return new BitmapContainer(words, -1).repairAfterLazy().runOptimize();
   }
 
-  static long[] copyWords(Container container) {
-    long[] words = new long[WORDS_PER_CONTAINER];
+  /** Returns the bitmap of {@code container}, with at least {@code minBitCount} bits. */
+  static long[] copyWords(Container container, int minBitCount) {
+    long[] words =
+        new long
+            [container instanceof BitmapContainer
+                ? WORDS_PER_CONTAINER
+                : Math.ceilDiv(Math.max(minBitCount, container.last() + 1), Long.SIZE)];
     container.copyBitmapTo(words, 0);
     return words;
   }
@@ -74,7 +79,7 @@ public final class Bitmaps {
       }
       return kept;
     }
-    long[] words = copyWords(container);
+    long[] words = copyWords(container, 1 << Character.SIZE);
     for (int index = 0; index < words.length; index++) {
       if (words[index] != 0) {
         words[index] &= getWord.applyAsLong(firstWordIndex + index);

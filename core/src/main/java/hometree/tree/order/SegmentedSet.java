@@ -29,7 +29,7 @@ record SegmentedSet(List<DenseSegment> denseSegments, RoaringBitmap scannedRows)
       int sealedLength =
           Math.min(1 << Character.SIZE, (sealedCount << segmentShift) - containerRow);
       if (restCount > maxSparseCount && sealedLength > 0) {
-        long[] words = Bitmaps.copyWords(rest);
+        long[] words = Bitmaps.copyWords(rest, sealedLength);
         for (int start = 0; start < sealedLength; start += 1 << segmentShift) {
           int end = start + (1 << segmentShift);
           int count = Bitmaps.countBits(words, start / Long.SIZE, end / Long.SIZE);
