@@ -22,7 +22,8 @@ So the evidence must be on another disk before the acknowledgement: a request th
 One volume would wake fewer disks, but nothing tells which of them a snapshot includes. The edit is pushed to the peers meanwhile. A device that is the only member skips this for ordinary edits.
 
 A disk that has not answered cannot be told from one that never will, and an edit must be accepted while a disk hangs. Any program therefore acknowledges at some point without that disk, here after 25 ms, and the write follows when the disk answers.
-The proof covers only a disk that never answers. For a slow or sleeping one, 25 ms was chosen in place of the first 1 s, so that no edit waits for a disk; a longer wait would detect more.
+The proof covers only a disk that never answers. For a slow or sleeping one, 25 ms was chosen in place of the first 1 s, so that no edit waits for a disk; that is a trade-off, since waiting for the spin-up would close the gap at seconds per edit.
+`RestoredAccessTest.rollbackAfterACrashBeforeAnyDiskHasAnsweredContinuesFromTheSnapshot` pins the outcome.
 Until then the disk equals one that was rolled back too, which is the case below. A change that only arrived from a peer was not acknowledged here and is not lost. A client that has seen it holds a token that names it.
 
 A device that provably lost changes also withholds its tree from local clients, if another member may have a newer one. Its own files stay readable by `/v1/content`, which checks them against the disk.

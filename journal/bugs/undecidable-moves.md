@@ -16,7 +16,8 @@ A scanner sees names, inodes, sizes, times and bytes, at the moments at which it
 | `rsync --backup-dir` on FAT | A move, and a later import | Same disks: nothing dates either step | `backupByRsyncAndMoveWithoutCtimesFollowTheInode` |
 | `rmdir a/d; mkdir b/d`, perhaps with new files | A move of the empty `d`, and new files | Same calls, in either order within one scan | `movedAndNewDirectoryWithoutFilesMatchByName`, `PinnedDirectoryTest.pinOfAnEmptyDirectoryPassesToANewNamesake` |
 | `cp -a d backup/d/x; rm -r d`, a move | `cp -a backup/d/* backup/d/x`, and `d` is deleted | The copies have equal names, mtimes and bytes, whichever was read. If the backup lacks files, the twin moves them from `d` | `ArrivalEvidenceTest.directoryThatMovesIntoIts*`, `DirectoryEvidenceTest.directoryThatMovesIntoACopyWithItsTagCountsAsItsSubdirectory`. The twins: `SubdirectoryCopiesTest.subdirectoryGetsNoTagWhenABackupIsDeleted`, `ArrivalEvidenceTest.subdirectoryIntoWhichABackupsFilesWereSortedGetsNoTag` |
-| Files are copied from a new `all` into `d`, and `d` is deleted | The same, and `d` is moved onto `all` by `rsync --remove-source-files` | Same writes: rsync finds nothing to transfer | `deletedDirectoryMatchesANewOneWithItsFiles` |
+| Files are copied from a new `all` into `d`, which is then first annotated, and deleted | `d` is annotated, copied to `all`, and deleted | Same records: the files of `d` leave bare tombstones, so nothing orders them. If an anchor or a sample shows that `d` lacked them while `all` had them, there is no match | `directoryThatIsFirstTaggedWithCopiedFilesMatchesANewOneWithThem`, `deletedDirectoryDoesNotMatchOneThatHadItsFilesFirst` |
+| Without birth times, `cp -a d t`, a scan, and unscanned `rm -r d; mv t d; mv d/f d/r; write d/f` | A save of `d/f` by rename, `mv t/f d/r; rmdir t`, and the driver renumbers `d` | Same disks | `rotationInAScannedCopyThatReplacedItsDirectoryStaysAtTheName` |
 | Without birth times, `d` moves away, and its copy gets its inode number | `d` is backed up and renamed, and its files are rewritten by rename or get new numbers from the driver | Same disks | `AmbiguousIdentityTest.completeCopyWithAReusedInodeCountsAsARename`. The twin: `renamedDirectoryWhoseFilesGotNewInodesKeepsItsId` |
 | Without birth times, `d` moves away, is annotated there, and returns to its inode number | `d` is copied, the copy is annotated and deleted, and `d` is renamed | Same disks at both scans of `d`'s volume | `AmbiguousIdentityTest.directoryThatReturnsUnseenToItsInodeNumberIsSuggestedForATagFromMeanwhile` |
 | Without birth times, a copy takes the name of the deleted `d`, and is emptied | The copy is emptied and deleted, and a new `d` reuses its inode number | Same disks | `AmbiguousIdentityTest.copyThatReplacesADirectoryLateAndIsEmptiedUnseenIsMissing`. The twin: `newDirectoryAtTheFormerPathOfADeletedCopyGetsNoTag` |
@@ -27,10 +28,19 @@ A scanner sees names, inodes, sizes, times and bytes, at the moments at which it
 | A renaming move from a device whose clock is an hour ahead | The deletion of a file whose copy is an hour old | Same records, if they travel only by drive | `renamedMoveUnderUnmeasuredSkewAndOldCopyAreSuggested`, `renamedMoveToADriveUnderUnmeasuredSkewIsSuggested` |
 | A swap, both files are replaced or deleted, and the old bytes return later under the other name | A save, a deletion, and a new copy of a template | Same disks | `unscannedSwapWithASaveLeavesTheTagAtTheName` |
 | A swap with a new file, and the annotated inode is trashed | A save through that file | Same disks, until the inode returns | `swapWithANewFileIsASaveUntilTheInodeReturnsFromTheTrash` |
-| Without notifications, an unrelated file takes a path after a minute | A save that deletes first, and a second save after a minute | Same disks: the first version lived between two scans | `pathThatIsFilledAfterAMinuteIsASaveOnAnUnwatchedVolume`, `fileAtThePathOfOneThatMovedAndWasSavedUnscannedIsASaveOnAnUnwatchedVolume` |
+| Without notifications, an unrelated file takes a path after a minute | A save that deletes first, and a second save after a minute | Same disks: the first version lived between two scans | `pathThatIsFilledAfterAMinuteOnAnUnwatchedVolumeIsSuggested`, `laterFileAtThePathOfOneThatMovedAndWasSavedUnscannedGetsNoTag` |
 
 The review narrowed two proofs. The three rows without birth times hold only where there is no [generation](reused-directory-inode-takes-id.md#generations) either, as on FAT and FUSE.
 The row on clock skew holds only if no chain of connections [passes the skew on](clock-skew-hides-renamed-move.md#through-a-third-device).
+
+A second review asked of each pair whether the outcome must be a match, since a missing annotation with a suggestion is the safer error.
+
+| Pair | Verdict |
+|---|---|
+| A file that takes an unwatched path after a minute | Now missing. The twin needs a scan inside a save's vacancy and then a second save; a scanner that reuses a name is likelier. A directory keeps the 10 minutes, because its copy is filled before it takes the name |
+| An empty directory and a new namesake | Stays. Matching by the mtime alone failed 5 tests of real moves by `cp -r`, among them that of a pinned directory whose files were never sampled |
+| A move and an import in one clock tick | Stays: `rsync --backup-dir` is the likelier history |
+| The two rows on unmeasured skew | Their outcome is the safe one. The row with a drive has no twin of its own; a record of when the deletion arrived could decide it, and was not built |
 
 ## A rotation shares annotations with the new file
 

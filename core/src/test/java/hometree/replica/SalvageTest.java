@@ -104,24 +104,22 @@ class SalvageTest {
   /** A replica that has the parent and the copy alone would show the parent as a conflict. */
   @Test
   void copyDependsOnTheConcurrentEditThatSupersededItsParent() {
-    network.setNote(absent, "note", "parent");
+    Id parent = network.setNote(absent, "note", "parent");
+    Id concurrent = network.setNote(absent, "note", "concurrent");
     network.runFor(1000);
-    var concurrent =
-        absent.replica.submit(transaction -> transaction.put(NOTE, Body.ofText("concurrent")));
-    Id original = network.setNote(author, "note", "salvaged");
-    salvageEdits();
-
     Id copy =
-        peer.replica.getSnapshot().findState(NOTE).leaves().stream()
-            .filter(leaf -> leaf.body().equals(Body.ofText("salvaged")))
-            .findFirst()
-            .orElseThrow()
-            .id();
-    assertThat(copy).isNotEqualTo(original);
-    assertThat(
-            new ChangeLog(author.replica.getStore())
-                .readBatches(new Id(copy.stream(), 1), copy.sequence(), 1 << 20, 1000))
-        .anyMatch(batch -> batch.getDependencies().covers(concurrent.join()));
+        network.write(
+            author,
+            transaction ->
+                transaction.putSalvaged(
+                    NOTE,
+                    Body.ofText("salvaged"),
+                    transaction.getWallClockMillis(),
+                    List.of(parent)));
+
+    assertThat(new ChangeLog(author.replica.getStore()).readBatches(copy, copy.sequence(), 1, 1))
+        .singleElement()
+        .matches(batch -> batch.getDependencies().covers(concurrent));
   }
 
   @Test

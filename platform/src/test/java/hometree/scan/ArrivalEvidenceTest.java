@@ -57,6 +57,16 @@ class ArrivalEvidenceTest extends IdentityTestBase {
   }
 
   @Test
+  void directoryThatIsAsOldAsTheDeletionAndFilledDaysLaterGetsNoTag() throws Exception {
+    runAndScan("mkdir b/selection; rm -r a/trip");
+    setRecordAge(Duration.ofDays(-2));
+    laptop.clockOffset = Duration.ofDays(2);
+    runAndScan("cp -a b/trip/* b/selection");
+
+    assertThat(listTaggedPaths(laptop, "directory")).containsExactly("b/trip");
+  }
+
+  @Test
   void directoryThatReceivesBackupFilesGetsNoTag() throws Exception {
     runAndScan("mkdir b/unrelated; mv b/trip/* b/unrelated", "rm -r a/trip");
 
@@ -139,6 +149,19 @@ class ArrivalEvidenceTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(nas, "directory")).contains("drive/trip");
     assertThat(listTaggedPaths(nas, "removed")).containsExactly("b/trip");
+  }
+
+  /** The copy's timestamp equals that of the deletion, whose clock is two hours behind. */
+  @Test
+  void copyThatIsAsOldAsTheClockSkewGetsNoTag() throws Exception {
+    Duration skew = Duration.ofHours(-2);
+    runScript("cp a/trip/photo media/copy");
+    syncAndScanNas(skew);
+    runAndScan("rm a/trip/photo");
+    nas.replica.getClockSkews().putSkewMillis(laptop.replica.getDeviceId(), skew.toMillis());
+    syncAndScanNas(Duration.ZERO);
+
+    assertThat(listTaggedPaths(nas, "file")).containsExactly("b/trip/photo");
   }
 
   @Test

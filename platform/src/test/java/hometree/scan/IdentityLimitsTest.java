@@ -71,6 +71,22 @@ class IdentityLimitsTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "rotated")).containsExactly("a/rotated");
   }
 
+  /** Without birth times, a save and a move of the copied file leave the same disk. */
+  @Test
+  void rotationInAScannedCopyThatReplacedItsDirectoryStaysAtTheName() throws Exception {
+    hideBirthAndChangeTimes();
+    setRecordAge(Duration.ofHours(1));
+    runScript("mkdir -p a/trip; echo beach > a/trip/photo");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("true", "cp -a a/trip a/temporary");
+    setRecordAge(Duration.ZERO);
+    runAndScan(
+        "cd a; rm -r trip; mv temporary trip; mv trip/photo trip/old; echo new version > trip/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip/photo");
+  }
+
   /** A rename is a link and an unlink, and leaves no other trace. */
   @Test
   void renameAndUnscannedLinkWithASaveFollowTheInode() throws Exception {
@@ -152,18 +168,7 @@ class IdentityLimitsTest extends IdentityTestBase {
   /** Without ctimes, as on FAT, nothing dates a rename or a copy that keeps its mtime. */
   @Test
   void backupByRsyncAndMoveWithoutCtimesFollowTheInode() throws Exception {
-    laptop.faults.statusFilter =
-        status ->
-            new FileStatus(
-                status.type(),
-                status.size(),
-                status.modifiedMillis(),
-                status.identity(),
-                status.changeStamp(),
-                status.mountId(),
-                FileStatus.NO_CHANGE_TIME,
-                /* hasUniqueIdentity= */ false,
-                /* placeholder= */ false);
+    hideBirthAndChangeTimes();
     runScript(
         """
         echo from the camera > new; touch -d 2020-01-01 new; mkdir -p a/inbox a/old/inbox
@@ -329,5 +334,20 @@ class IdentityLimitsTest extends IdentityTestBase {
     assertThat(listTaggedPaths(nas, "copied")).isEmpty();
     assertThat(listTaggedPaths(nas, "moved")).isEmpty();
     assertThat(listSuggestedPaths(nas)).containsExactlyInAnyOrder("b/copy", "b/target");
+  }
+
+  private void hideBirthAndChangeTimes() {
+    laptop.faults.statusFilter =
+        status ->
+            new FileStatus(
+                status.type(),
+                status.size(),
+                status.modifiedMillis(),
+                status.identity(),
+                status.changeStamp(),
+                status.mountId(),
+                FileStatus.NO_CHANGE_TIME,
+                /* hasUniqueIdentity= */ false,
+                /* placeholder= */ false);
   }
 }

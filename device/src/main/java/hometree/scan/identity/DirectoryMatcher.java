@@ -163,11 +163,11 @@ final class DirectoryMatcher {
             && !isSubdirectoryOfMatch(
                 source, files, candidate, latestArrivalMillis, deletionArrivalMillis)) {
           // People move files out of a directory long after the directory itself was moved.
+          long filledMillis = computeFilledMillis(candidate, files);
           boolean isLaterSelection =
               !candidate.getName().equals(source.path().getName())
-                  && (candidate.history().getCreationMillis()
-                          > deletionArrivalMillis + MAX_SCAN_DELAY_MILLIS
-                      || hasMemberEmptiedBefore(source, candidate));
+                  && (filledMillis > deletionArrivalMillis + MAX_SCAN_DELAY_MILLIS
+                      || hasMemberEmptiedBefore(source, filledMillis));
           if (!isLaterSelection || !hasExistedBesideSuccessor(source, candidate)) {
             matches.addMatch(
                 source,
@@ -206,8 +206,8 @@ final class DirectoryMatcher {
         && sample.files().stream().noneMatch(file -> listNames(file).indexOf(name) == 0);
   }
 
-  /** Returns whether the files had left the target of the move when {@code candidate} appeared. */
-  private boolean hasMemberEmptiedBefore(Source source, Candidate candidate) {
+  /** Returns whether the files had left the target of the move by {@code filledMillis}. */
+  private boolean hasMemberEmptiedBefore(Source source, long filledMillis) {
     return Component.of(snapshot, source.id()).listLiveMembers().stream()
         .filter(member -> !member.equals(source.id()))
         .map(member -> snapshot.findWinner(new RecordKey(member, Fields.SAMPLE)))
@@ -215,8 +215,19 @@ final class DirectoryMatcher {
         .anyMatch(sample ->
             sample.body().deleted()
                 && DirectorySample.getEmptiedMillis(sample) > source.deletionMillis()
-                && DirectorySample.getEmptiedMillis(sample)
-                    < candidate.history().getCreationMillis());
+                && DirectorySample.getEmptiedMillis(sample) < filledMillis);
+  }
+
+  /** Returns when {@code candidate} first had one of {@code files}, or an earlier time. */
+  private long computeFilledMillis(Candidate candidate, List<SampledFile> files) {
+    long firstFileMillis =
+        files.stream()
+            .mapToInt(file -> children.findDescendant(candidate.row(), listNames(file)))
+            .filter(row -> row != NONE)
+            .mapToLong(row -> context.readCorrectedHistory(row).getCreationMillis())
+            .min()
+            .orElse(Long.MIN_VALUE);
+    return Math.max(candidate.history().getCreationMillis(), firstFileMillis);
   }
 
   /**

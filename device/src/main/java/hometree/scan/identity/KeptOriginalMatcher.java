@@ -129,7 +129,8 @@ final class KeptOriginalMatcher {
               false,
               history,
               Math.min(rename.timestampMillis(), context.nowMillis()),
-              rename.timestampMillis());
+              rename.timestampMillis(),
+              /* isSkewConfirmed= */ false);
       matches.addMatch(original, successor, Matches.Evidence.PATH);
     }
   }

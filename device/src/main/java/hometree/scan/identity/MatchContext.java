@@ -35,6 +35,11 @@ record MatchContext(
     return revision.timestamp() - computeLocalMillis(revision) > EntryHistory.SAVE_WINDOW_MILLIS;
   }
 
+  boolean hasClockSkew(Revision revision) {
+    return Math.abs(revision.timestamp() - computeLocalMillis(revision))
+        > EntryHistory.SAVE_WINDOW_MILLIS;
+  }
+
   /** Returns the SHA-256 of one content version in hexadecimal, or null if none is recorded. */
   @Nullable String findDigest(Id file, Id contentVersion) {
     byte[] digest = Digests.findDigest(snapshot, file, contentVersion);

@@ -146,7 +146,7 @@ final class MatchRound {
     Component component = Component.ofRecord(snapshot, record);
     if (component.hasRejectedEdge()
         || component.hasRemoval()
-        || context.isClockAhead(source.history().revisions().getFirst())) {
+        || context.hasClockSkew(source.history().revisions().getFirst())) {
       // The vetoes and the window of a move need the time of the arrival when a candidate appears.
       context.arrivals().recordArrival(context, source);
     }

@@ -227,7 +227,8 @@ final class ReplacedContentMatcher {
         true,
         earlier,
         Math.min(savedMillis, context.nowMillis()),
-        savedMillis);
+        savedMillis,
+        /* isSkewConfirmed= */ false);
   }
 
   /**

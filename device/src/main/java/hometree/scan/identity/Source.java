@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     same size, as after a rename; it then rules nothing out
  * @param deletionMillis never after this device's clock, with which candidates are stamped
  * @param localDeletionMillis the time of the deletion, corrected by the measured clock skew
+ * @param isSkewConfirmed whether the deletion arrived at {@code localDeletionMillis}, so that its
+ *     author's clock has not jumped before the measurement
  */
 record Source(
     Id id,
@@ -42,7 +44,8 @@ record Source(
     boolean isDigestCurrent,
     EntryHistory history,
     long deletionMillis,
-    long localDeletionMillis) {
+    long localDeletionMillis,
+    boolean isSkewConfirmed) {
 
   /** Returns the entry {@code record} as a source, or null if it is live or undescribed. */
   static @Nullable Source findSource(MatchContext context, int record) {
@@ -93,7 +96,17 @@ record Source(
             : limitDeletionMillis(context, history.revisions().getFirst()),
         snapshot.isLive(row)
             ? deletionMillis
-            : computeLocalDeletionMillis(context, history.revisions().getFirst()));
+            : computeLocalDeletionMillis(context, history.revisions().getFirst()),
+        !snapshot.isLive(row) && isSkewConfirmed(context, history.revisions().getFirst()));
+  }
+
+  private static boolean isSkewConfirmed(MatchContext context, Revision deletion) {
+    return context.hasClockSkew(deletion)
+        && Math.abs(
+                Objects.requireNonNullElse(
+                        context.arrivals().findArrival(deletion.id()), context.nowMillis())
+                    - context.computeLocalMillis(deletion))
+            <= EntryHistory.MOVE_WINDOW_MILLIS;
   }
 
   /** A deletion precedes its arrival, however far its author's clock is ahead. */
@@ -126,7 +139,8 @@ record Source(
   /**
    * Returns whether {@code candidate} existed beside this entry for longer than a move takes. A
    * clock may have jumped before its skew was measured, so the earlier of the two times of the
-   * deletion counts only for a candidate that is close to it.
+   * deletion counts only for a candidate that is close to it, and only unless {@link
+   * #isSkewConfirmed}.
    */
   boolean hasCoexistedWith(Candidate candidate) {
     long windowMillis = EntryHistory.MOVE_WINDOW_MILLIS;
@@ -138,8 +152,9 @@ record Source(
             : Math.max(deletionMillis, localDeletionMillis);
     return isPrecededBy(candidate)
         || (!other.mayHaveAppearedSince(laterMillis - windowMillis)
-            && !other.hasAppearedBetween(
-                deletionMillis - windowMillis, deletionMillis + windowMillis)
+            && (isSkewConfirmed
+                || !other.hasAppearedBetween(
+                    deletionMillis - windowMillis, deletionMillis + windowMillis))
             && Math.abs(candidate.localRecordMillis() - localDeletionMillis) > windowMillis);
   }
 

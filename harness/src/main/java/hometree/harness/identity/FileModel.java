@@ -145,7 +145,7 @@ final class FileModel {
       boolean isDigestUsable =
           entry.getRoot().device == Objects.requireNonNull(entry.listedRoot).device
               && !families.hasAmbiguousLink(entry)
-              && !families.hasHardLink(entry);
+              && (entry.evidence.contains(Evidence.INODE) || !families.hasHardLink(entry));
       boolean isPathUsable = !entry.wasVacant && !families.hasAmbiguousLink(entry);
       usable.removeIf(kind ->
           !(kind == Evidence.DIGEST ? isDigestUsable : kind == Evidence.PATH && isPathUsable));

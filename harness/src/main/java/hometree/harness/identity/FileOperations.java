@@ -134,7 +134,7 @@ final class FileOperations {
         parent,
         entry.isDirectory() || name.equals(entry.name) ? preserved : EnumSet.of(DIGEST),
         preserved);
-    if (entry.isDirectory() && !name.equals(entry.name) && isWithinCopyOf(parent, entry)) {
+    if (entry.isDirectory() && !name.equals(entry.name) && isWithinBackupOf(parent, entry)) {
       // Sorting the copy's files into a new subdirectory leaves the same disks.
       entry.evidence.remove(METADATA);
     }
@@ -179,9 +179,12 @@ final class FileOperations {
     addStep(() -> disks.deleteEntry(path));
   }
 
-  private boolean isWithinCopyOf(LogicalEntry directory, LogicalEntry entry) {
+  private boolean isWithinBackupOf(LogicalEntry directory, LogicalEntry entry) {
     return !model
-        .listEntries(copy -> copy.original.equals(entry.original) && directory.isWithin(copy))
+        .listEntries(copy ->
+            copy.original.equals(entry.original)
+                && copy.name.equals(entry.name)
+                && directory.isWithin(copy))
         .isEmpty();
   }
 
