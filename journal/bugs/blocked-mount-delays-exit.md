@@ -11,4 +11,4 @@ The kernel sends a flush for each open descriptor, and no signal ends its wait, 
 | Close the files before the exit | That thread waits in the same function, and the process with it |
 | Read volumes in a child process | The child would stay in its place. It copies every byte once more; not built |
 
-**No fix can exist.** Some process must open the file to read it, the mount can hang at any time afterwards, and the kernel then holds that process. The device has stopped by then, and a new `serve` starts on the same state directory. `cases/content/blocked_mount_delays_exit.py` requires that, and the exit once the mount answers.
+**A limit of the kernel.** The child process, which was not built, would let `serve` itself exit. But some process must open the file to read it, the mount can hang at any time afterwards, and the kernel then holds that process. The device has stopped by then, and a new `serve` starts on the same state directory. `cases/content/blocked_mount_delays_exit.py` requires that, and the exit once the mount answers.

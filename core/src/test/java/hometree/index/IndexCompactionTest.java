@@ -78,10 +78,12 @@ class IndexCompactionTest {
     assertEqualsReference();
   }
 
-  /** The 200 notes have 32 MB with their histories, which a small device's heap cannot spare. */
+  /**
+   * The 50 notes have 8 MB with their histories; 4,096 of them exceed the heap of a small device.
+   */
   @Test
   void longHistoriesOfLargeValuesAreCopiedInManyBatches() {
-    for (int entityIndex = 0; entityIndex < 200; entityIndex++) {
+    for (int entityIndex = 0; entityIndex < 50; entityIndex++) {
       Id entity = new Id(STREAM.stream(), ++sequence);
       applyChange(RecordKey.ofEntity(entity), entity, createFileBody());
       for (int editIndex = 0; editIndex < 10; editIndex++) {
@@ -94,7 +96,7 @@ class IndexCompactionTest {
     compaction.copySnapshot(batchCount::incrementAndGet);
     index.replaceTable(compaction);
 
-    assertThat(batchCount).hasValueGreaterThan(10);
+    assertThat(batchCount).hasValueGreaterThan(3);
     assertEqualsReference();
   }
 

@@ -62,10 +62,9 @@ final class WindowsProbe {
   private static String requestWebDav(URI url, String credentials) throws IOException {
     try (Socket socket = new Socket(url.getHost(), url.getPort())) {
       String request =
-          "PROPFIND %s HTTP/1.1\r\nHost: %s\r\nDepth: 0\r\nAuthorization: Basic %s\r\n\r\n";
-      socket
-          .getOutputStream()
-          .write(request.formatted(url.getPath(), url.getAuthority(), credentials).getBytes(UTF_8));
+          "PROPFIND %s HTTP/1.1\r\nHost: %s\r\nDepth: 0\r\nAuthorization: Basic %s\r\n\r\n"
+              .formatted(url.getPath(), url.getAuthority(), credentials);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
     }
   }
