@@ -11,10 +11,8 @@ import shutil
 import time
 
 from household import wait_for_convergence
-from member_support import NOTE_SCRIPT, PAGE_SCRIPT, TICKET, read_json, start_members, wait_for_member
+from member_support import NOTE_SCRIPT, PAGE_SCRIPT, SESSION_ITEM, TICKET, read_json, start_members, wait_for_member
 from phone_support import IS_CONTROL, Phone, require_condition, run_phone_case
-
-SESSION_ITEM = "localStorage[`session:${location.pathname}`]"
 
 
 def find_violation() -> str | None:

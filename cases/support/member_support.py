@@ -11,6 +11,7 @@ from phone_support import Phone, enable_lan_listener, find_free_port, require_co
 VOLUME = "/Devices/desktop/disk"
 TICKET = f"{VOLUME}/trip/ticket.txt"
 PAGE_SCRIPT = "const { modules } = await import(new URL('main.js', location));"
+SESSION_ITEM = "localStorage[`session:${location.pathname}`]"
 NOTE_SCRIPT = """
 const { getJson, sendJson } = modules["core/api.js"];
 const { id, attribute_revisions: revisions } = await getJson("stat", { path: arguments[0] });

@@ -37,7 +37,19 @@ export async function readBeforeFirstSync(operation, options) {
           throw error;
       }
     }
-    return createEditedResponse(await (await startDownload(operation, options)).json(), edits);
+    return createEditedResponse(await readBody(await startDownload(operation, options)), edits);
+  });
+}
+
+/**
+ * A connection that ends within the body makes the browser throw a `TypeError`.
+ * @param {Response} response
+ */
+function readBody(response) {
+  return response.json().catch((error) => {
+    throw error instanceof TypeError
+      ? new ApiError("unreachable", "the device has stopped answering")
+      : error;
   });
 }
 
@@ -88,7 +100,7 @@ async function readFromDevice(manifest, operation, options) {
     if (!hasErrorCode(error, "not_found") && !hasErrorCode(error, "not_a_directory")) throw error;
     return readLocally(operation, options).catch(() => Promise.reject(error));
   }
-  const json = await response.json();
+  const json = await readBody(response);
   const isCovered = response.headers.get(SESSION_HEADER) === manifest.sessionToken;
   if (operation !== "search" && (!isCovered || edits.length > 0)) {
     const stored = await readLocally(operation, options).catch(() => null);

@@ -75,12 +75,9 @@ export async function syncTree() {
       return void notifyChange();
     try {
       if (previous) {
-        // The device rejects the snapshot's token if another household has taken over its address.
-        const isForeign = await replaceSnapshot(previous).catch((error) => {
-          if (hasErrorCode(error, "invalid_request") && error.message.includes(SESSION_HEADER))
-            return true;
-          throw error;
-        });
+        const isForeign = await replaceSnapshot(previous).catch(
+          (error) => isForeignToken(error) || Promise.reject(error),
+        );
         if (!isForeign) return;
       }
       await deleteManifest();
@@ -91,6 +88,7 @@ export async function syncTree() {
       notifyChange(); // Reports are live, and the listings may be so from now on.
       if (!isStorageFull(error)) throw error;
       // A snapshot that cannot be replaced would freeze the view. Without one, the page is live.
+      if (previous?.coveringToken) await extendSession(previous.coveringToken);
       await deleteManifest();
       throw new Error(
         "This browser's storage is full, so the page works only online. Remove a pin or free some space.",
@@ -98,6 +96,28 @@ export async function syncTree() {
       );
     }
   });
+}
+
+/**
+ * Makes the session cover `token`, which a kill may have kept from it. Rejects with
+ * `replica_behind` if the selected member does not.
+ * @param {string} token
+ */
+async function extendSession(token) {
+  const signal = AbortSignal.timeout(SESSION_TIMEOUT_MILLIS);
+  const query = { path: "/" };
+  await sendToDevice("GET", "stat", { query, signal, headers: { [SESSION_HEADER]: token } }).catch(
+    (error) => isForeignToken(error) || Promise.reject(error),
+  );
+  await sendToDevice("GET", "stat", { query, signal });
+}
+
+/**
+ * The device rejects the snapshot's token if another household has taken over its address.
+ * @param {unknown} error
+ */
+function isForeignToken(error) {
+  return hasErrorCode(error, "invalid_request") && String(error).includes(SESSION_HEADER);
 }
 
 /** Resolves to whether the session has seen a change that no member has any more. */
@@ -117,7 +137,10 @@ export function acceptOlderTree() {
   return navigator.locks.request(SYNC_LOCK, async () => {
     const manifest = await loadManifest();
     clearSessionToken();
-    if (manifest) await replaceSnapshot({ ...manifest, coveringToken: null });
+    if (!manifest) return;
+    await replaceSnapshot({ ...manifest, coveringToken: null }).catch((error) =>
+      isStorageFull(error) ? deleteManifest() : Promise.reject(error),
+    );
   });
 }
 
