@@ -106,6 +106,16 @@ final class BenchPhone implements AutoCloseable {
     return evaluateNumber("probe.wait");
   }
 
+  /** As {@link #finishWait} for {@code waitForNote}, with the events that have led to its end. */
+  JsonNode finishNoteWait() {
+    return Json.decode(
+        evaluateText("probe.wait.then(() => probe.listEvents())").getBytes(UTF_8), JsonNode.class);
+  }
+
+  long readThrottledMillis() {
+    return quota.readThrottledMillis();
+  }
+
   /** Returns the page that the stored tree answers, with the member {@code millis}. */
   JsonNode readStoredPage(String operation, Map<String, String> query) {
     Object text =
@@ -159,9 +169,9 @@ final class BenchPhone implements AutoCloseable {
   /** Kills the browser, as a phone does, so that only what it has stored durably remains. */
   @Override
   public void close() {
-    quota.setLimit(0);
     List<ProcessHandle> processes = quota.listProcesses();
     processes.forEach(ProcessHandle::destroyForcibly);
+    quota.setLimit(0);
     Concurrency.waitUntil(
         "the end of " + name, Duration.ofSeconds(60), () -> quota.listProcesses().isEmpty());
     if (browser != null) {

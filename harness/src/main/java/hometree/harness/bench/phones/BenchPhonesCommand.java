@@ -116,7 +116,13 @@ public final class BenchPhonesCommand implements Callable<Integer> {
         System.err.println(scenario + ": " + round);
       }
     }
-    return result.put("verified_pages", skipVerification ? 0 : rounds.checkStoredTrees());
+    if (skipVerification) {
+      return result;
+    }
+    if (scenarios.getLast() != Scenario.BACKLOG) {
+      rounds.syncPhones();
+    }
+    return result.put("verified_pages", rounds.checkStoredTrees());
   }
 
   /** Returns the command prefix of the devices. */

@@ -45,6 +45,18 @@ final class CpuQuota {
     }
   }
 
+  /** Returns the total length of the periods in which the group has used up its quota. */
+  long readThrottledMillis() {
+    try {
+      return Files.readAllLines(cgroup.resolve("cpu.stat")).stream()
+          .filter(line -> line.startsWith("nr_throttled "))
+          .mapToLong(line -> Long.parseLong(line.split(" ", 2)[1]) * PERIOD_MICROS / 1000)
+          .sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   List<ProcessHandle> listProcesses() {
     try {
       return Files.readAllLines(cgroup.resolve("cgroup.procs")).stream()

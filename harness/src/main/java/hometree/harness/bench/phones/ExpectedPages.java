@@ -26,7 +26,7 @@ final class ExpectedPages {
   }
 
   /**
-   * Adds the count and one page of every folder and group, and of the laptop's newest directory.
+   * Adds the count and one page of every folder and group, of the laptop's newest directory, and of the files that a backlog has tagged.
    */
   static ExpectedPages readFolders(PhoneHousehold household) {
     ExpectedPages pages = new ExpectedPages(household.getClient());
@@ -41,6 +41,7 @@ final class ExpectedPages {
       pages.addQuery(
           Map.of("path", paths.get(index), "sort", sort, "order", "desc", "limit", "20"));
     }
+    pages.addQuery(Map.of("rule", "tag:trip*", "limit", "20"));
     return pages;
   }
 

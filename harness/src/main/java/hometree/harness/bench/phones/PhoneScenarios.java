@@ -4,6 +4,7 @@ import static hometree.harness.bench.phones.PhoneHousehold.BUSY_FILE;
 import static hometree.harness.bench.phones.PhoneHousehold.MARKER_FILE;
 import static hometree.harness.bench.phones.PhoneHousehold.WATCHED_FILE;
 import static hometree.harness.bench.phones.PhoneHousehold.WATCHED_PATH;
+import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Concurrency;
@@ -18,7 +19,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import hometree.harness.HarnessException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -33,34 +38,55 @@ final class PhoneScenarios {
   private final PhoneHousehold household;
   private final List<BenchPhone> phones;
 
-  /** The counters of the NAS and of the first phone, from the start of a measurement. */
-  private final class Usage {
-    final long startMillis = System.currentTimeMillis();
+  /** The counters of the NAS and the timelines of the phones, from the start of a measurement. */
+  private final class Measurement implements AutoCloseable {
     private final Duration nasCpuTime = ProcessUsage.readCpuTime(household.nas.getProcessId());
-    private final Map<String, Long> phoneCpuMillis = phones.getFirst().readCpuMillis();
-    private final long receivedBytes = phones.getFirst().link.readReceivedBytes();
+    private final Map<BenchPhone, PhoneTimeline> timelines =
+        phones.stream().collect(toMap(phone -> phone, phone -> new PhoneTimeline(phone, settings)));
+    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+    final long startMillis = System.currentTimeMillis();
 
-    /** Waits for every phone's {@link BenchPhone#startWait}, and describes what that took. */
-    ObjectNode finishWaits() {
-      List<Long> millis =
-          Concurrency.mapInParallel(phones, each -> each.finishWait() - startMillis);
-      ObjectNode result = Json.createObject();
-      result.put("slowest_ms", millis.stream().reduce(0L, Math::max));
-      result.set("phones_ms", Json.toTree(millis));
-      return addCounters(result);
+    Measurement() {
+      var _ =
+          sampler.scheduleAtFixedRate(
+              () -> timelines.values().forEach(PhoneTimeline::recordSample),
+              0,
+              PhoneTimeline.SAMPLE_INTERVAL_MILLIS,
+              TimeUnit.MILLISECONDS);
     }
 
-    ObjectNode addCounters(ObjectNode result) {
-      BenchPhone phone = phones.getFirst();
-      result.put("received_bytes", phone.link.readReceivedBytes() - receivedBytes);
-      result.put(
-          "nas_cpu_ms",
-          ProcessUsage.readCpuTime(household.nas.getProcessId()).minus(nasCpuTime).toMillis());
-      ObjectNode cpu = result.putObject("phone_cpu_ms");
-      phone
-          .readCpuMillis()
-          .forEach((type, total) -> cpu.put(type, total - phoneCpuMillis.getOrDefault(type, 0L)));
-      return result;
+    /** Waits until every phone lists its note, and runs {@code onListed} for each at once. */
+    ObjectNode finishWaits(long appliedMillis, Consumer<BenchPhone> onListed) {
+      List<ObjectNode> results =
+          Concurrency.mapInParallel(
+              phones,
+              phone -> {
+                ObjectNode result =
+                    Objects.requireNonNull(timelines.get(phone))
+                        .finishRecording(phone.finishNoteWait(), startMillis, appliedMillis)
+                        .put("nas_cpu_ms", readNasCpuMillis());
+                onListed.accept(phone);
+                return result;
+              });
+      ObjectNode result = Json.createObject().put("start_ms", startMillis);
+      result.put("slowest_ms", findMaximum(results, "listed_ms"));
+      result.put("received_bytes", findMaximum(results, "received_bytes"));
+      result.put("nas_cpu_ms", findMaximum(results, "nas_cpu_ms"));
+      result.set("phases", PhoneTimeline.summarizePhases(results));
+      return result.set("phones", Json.toTree(results));
+    }
+
+    long readNasCpuMillis() {
+      return ProcessUsage.readCpuTime(household.nas.getProcessId()).minus(nasCpuTime).toMillis();
+    }
+
+    @Override
+    public void close() {
+      sampler.close();
+    }
+
+    private static long findMaximum(List<ObjectNode> results, String name) {
+      return results.stream().mapToLong(each -> each.path(name).asLong()).reduce(0, Math::max);
     }
   }
 
@@ -75,33 +101,36 @@ final class PhoneScenarios {
     String marker = household.writeMarker(household.nas);
     byte[] authority = household.readAuthority();
     Concurrency.runInParallel(phones, phone -> phone.resetProfile(authority));
-    Usage usage = new Usage();
-    List<Long> listingMillis =
-        Concurrency.mapInParallel(
-            phones,
-            phone -> {
-              long millis = phone.signIn(household.pairPhone(phone.name, "/"));
-              phone.startWait(
-                  "waitForNote", household.loadPath(household.getFileId(MARKER_FILE)), marker);
-              return millis;
-            });
-    ObjectNode result = usage.finishWaits();
-    phones.getFirst().writeProfile("first-sync");
-    result.put("browsable_ms", listingMillis.stream().reduce(0L, Math::max));
-    result.put("peak_renderer_mib", phones.getFirst().readPeakMebibytes());
-    return result.put("stored_bytes", phones.getFirst().readStoredBytes());
+    try (Measurement measurement = new Measurement()) {
+      List<Long> listingMillis =
+          Concurrency.mapInParallel(
+              phones,
+              phone -> {
+                long millis = phone.signIn(household.pairPhone(phone.name, "/"));
+                phone.startWait(
+                    "waitForNote", household.loadPath(household.getFileId(MARKER_FILE)), marker);
+                return millis;
+              });
+      ObjectNode result = measurement.finishWaits(measurement.startMillis, _ -> {});
+      phones.getFirst().writeProfile("first-sync");
+      result.put("browsable_ms", listingMillis.stream().reduce(0L, Math::max));
+      result.put("peak_renderer_mib", phones.getFirst().readPeakMebibytes());
+      return result.put("stored_bytes", phones.getFirst().readStoredBytes());
+    }
   }
 
+  /** Kills each browser as soon as it lists the backlog, so that it stores nothing later. */
   ObjectNode measureBacklog() {
     household.waitUntilQuiet();
     String marker = household.createBacklog(settings.changeCount);
     openPages(StandardFolders.RECENT_WORK);
     String markerId = household.getFileId(MARKER_FILE);
     phones.forEach(phone -> phone.startWait("waitForNote", household.loadPath(markerId), marker));
+    long storedBytes = phones.getFirst().readStoredBytes();
     phones.getFirst().writeProfile("launch");
-    ObjectNode result;
-    try (ScheduledExecutorService load = startLoad()) {
-      Usage usage = new Usage();
+    try (ScheduledExecutorService executor = Executors.newScheduledThreadPool(2);
+        Measurement measurement = new Measurement()) {
+      List<Future<?>> load = startLoad(executor);
       household.laptop.getClient().resumeSync();
       Concurrency.waitUntil(
           () -> "the backlog on the NAS",
@@ -114,12 +143,25 @@ final class PhoneScenarios {
                   .at("/attributes/note")
                   .asText()
                   .equals(marker));
-      long nasMillis = System.currentTimeMillis() - usage.startMillis;
-      result = usage.finishWaits().put("nas_ms", nasMillis);
-      load.shutdown();
+      long appliedMillis = System.currentTimeMillis();
+      long applyCpuMillis = measurement.readNasCpuMillis();
+      ObjectNode result =
+          measurement.finishWaits(
+              appliedMillis,
+              phone -> {
+                phone.writeProfile("backlog");
+                phone.close();
+              });
+      for (Future<?> task : load) {
+        if (task.isDone()) {
+          throw new HarnessException("the load on the NAS has failed: " + task.exceptionNow());
+        }
+      }
+      return result
+          .put("nas_ms", appliedMillis - measurement.startMillis)
+          .put("nas_apply_cpu_ms", applyCpuMillis)
+          .put("stored_bytes_before", storedBytes);
     }
-    phones.getFirst().writeProfile("backlog");
-    return result.put("stored_bytes", phones.getFirst().readStoredBytes());
   }
 
   /** Times tags until every page shows them, the first of them right after a restart of the NAS. */
@@ -128,9 +170,16 @@ final class PhoneScenarios {
     openPages(WATCHED_PATH);
     ObjectNode result = Json.createObject();
     phones.getFirst().writeProfile("launch");
-    Usage usage = new Usage();
-    result.set("ms", Json.toTree(timeEdits(settings.editCount)));
-    usage.addCounters(result);
+    Map<String, Long> cpuMillis = phones.getFirst().readCpuMillis();
+    try (Measurement measurement = new Measurement()) {
+      result.set("ms", Json.toTree(timeEdits(settings.editCount)));
+      result.put("nas_cpu_ms", measurement.readNasCpuMillis());
+    }
+    ObjectNode cpu = result.putObject("phone_cpu_ms");
+    phones
+        .getFirst()
+        .readCpuMillis()
+        .forEach((type, total) -> cpu.put(type, total - cpuMillis.getOrDefault(type, 0L)));
     phones.getFirst().writeProfile("edit");
     household.nas.restart();
     household.nas.waitUntilReady();
@@ -187,10 +236,17 @@ final class PhoneScenarios {
     return result;
   }
 
-  /** Checks every folder on every phone, after a kill of its browser and with the NAS stopped. */
-  int checkStoredTrees() {
+  /** Waits until every phone has stored the NAS's state. */
+  void syncPhones() {
     household.waitUntilQuiet();
-    waitForNewNote();
+    openPages(WATCHED_PATH);
+  }
+
+  /**
+   * Checks every folder on every phone, after a kill of its browser, with the NAS stopped and so
+   * without a further sync.
+   */
+  int checkStoredTrees() {
     ExpectedPages pages = ExpectedPages.readFolders(household);
     phones.forEach(BenchPhone::close);
     household.nas.stop();
@@ -246,17 +302,14 @@ final class PhoneScenarios {
     return latencies;
   }
 
-  private ScheduledExecutorService startLoad() {
-    ScheduledExecutorService load = Executors.newScheduledThreadPool(2);
-    var _ =
-        load.scheduleAtFixedRate(
-            () -> writeNote(), 0, WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    var _ =
-        load.scheduleAtFixedRate(
+  private List<Future<?>> startLoad(ScheduledExecutorService executor) {
+    return List.of(
+        executor.scheduleAtFixedRate(
+            () -> writeNote(), 0, WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS),
+        executor.scheduleAtFixedRate(
             () -> household.getClient().getPage(PageQuery.ofPath(StandardFolders.PHOTOS_2019)),
             0,
             LIST_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
-    return load;
+            TimeUnit.MILLISECONDS));
   }
 }

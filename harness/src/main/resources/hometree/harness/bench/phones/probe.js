@@ -3,6 +3,13 @@
 window.probe = {
   loadModule: async (name) => (await import(new URL("main.js", location))).modules[name],
 
+  /** In milliseconds since the epoch. `published` and `listed` are of the last `waitForNote`. */
+  events: { deltas: [], writes: [], published: 0, listed: 0 },
+
+  listEvents() {
+    return JSON.stringify(this.events);
+  },
+
   /** Answers from the stored tree alone. */
   async readStored(operation, query) {
     const { readLocally } = await this.loadModule("offline/tree-reads.js");
@@ -20,8 +27,11 @@ window.probe = {
         const manifest = await loadManifest();
         if (!manifest || manifest === checkedManifest) return;
         checkedManifest = manifest;
+        const published = Date.now();
         const details = await this.readStored("stat", { path }).catch(() => null);
-        if (details?.attributes.note === note) resolve(Date.now());
+        if (details?.attributes.note !== note || subscription.signal.aborted) return;
+        Object.assign(this.events, { published, listed: Date.now() });
+        resolve(Date.now());
       };
       subscribe("change", checkNote, subscription.signal);
       checkNote();
@@ -52,3 +62,22 @@ window.probe = {
 window.probe.firstPageMillis = window.probe
   .waitForText(".entry-name", "")
   .then((millis) => Math.round(millis - performance.timeOrigin));
+
+new PerformanceObserver((entries) => {
+  for (const { name, responseStart, responseEnd, encodedBodySize } of entries.getEntries()) {
+    if (!name.endsWith("offline/delta")) continue;
+    const [start, end] = [responseStart, responseEnd].map((each) => each + performance.timeOrigin);
+    window.probe.events.deltas.push({ start, end, bytes: encodedBodySize });
+  }
+}).observe({ type: "resource" });
+
+const { transaction: beginTransaction } = IDBDatabase.prototype;
+IDBDatabase.prototype.transaction = function (...parameters) {
+  const [transaction, start] = [beginTransaction.apply(this, parameters), Date.now()];
+  if (transaction.mode === "readwrite") {
+    transaction.addEventListener("complete", () =>
+      window.probe.events.writes.push({ start, end: Date.now() }),
+    );
+  }
+  return transaction;
+};
