@@ -2,7 +2,6 @@
 
 /** See stored-value.js. */
 type StoredValue = Uint8Array<ArrayBufferLike>;
-type DecodedSegment = { rowCount: number; values: Map<string, StoredValue> };
 type ArrayType<View> = {
   BYTES_PER_ELEMENT: number;
   new (buffer: any, offset: number, length: number): View;
@@ -60,6 +59,8 @@ interface DeltaHeader {
 
 interface TreeStore {
   readValue(key: string): Promise<StoredValue | undefined>;
+  /** As `readValue`, for an index, which need not be stored. */
+  findIndex(key: string): Promise<StoredValue | undefined>;
   /** Stores both atomically. Must copy `inventory` before it returns. */
   writeValues(values: Map<string, StoredValue>, inventory: Inventory): Promise<void>;
   /** Makes the next sync fetch the part of `key` again. */

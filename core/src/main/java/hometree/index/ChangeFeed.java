@@ -3,8 +3,8 @@ package hometree.index;
 import hometree.model.Id;
 import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -42,16 +42,23 @@ public final class ChangeFeed {
     return sequencesByStream.get(revision.stream()) < revision.sequence();
   }
 
-  /** Returns those of {@code rows} whose winners the position does not cover, in their order. */
-  public int[] selectChangedRows(int[] rows) {
-    Id[] revisions = table.readRevisionIds(rows);
-    IntArrayList changedRows = new IntArrayList();
+  /**
+   * Returns the indexes of those of {@code rows} that have a leaf which the position does not
+   * cover. Each other row has the winner that it had at the position.
+   */
+  public BitSet findChangedIndexes(int[] rows) {
+    Id[] winners = table.readRevisionIds(rows);
+    BitSet indexes = table.findRowsWithLosers(rows);
+    for (int index : indexes.stream().toArray()) {
+      indexes.set(
+          index, table.readLeaves(rows[index]).stream().anyMatch(leaf -> contains(leaf.id())));
+    }
     for (int index = 0; index < rows.length; index++) {
-      if (contains(revisions[index])) {
-        changedRows.add(rows[index]);
+      if (contains(winners[index])) {
+        indexes.set(index);
       }
     }
-    return changedRows.toIntArray();
+    return indexes;
   }
 
   /**

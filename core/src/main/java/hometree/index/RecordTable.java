@@ -8,6 +8,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -263,6 +264,18 @@ public final class RecordTable {
   /** Returns whether the record has more than one leaf, whatever their bodies. */
   public boolean hasLosers(int row) {
     return (flags.get(row) & HAS_LOSERS) != 0;
+  }
+
+  /** Returns the indexes of those of {@code rows} for which {@link #hasLosers} is true. */
+  BitSet findRowsWithLosers(int[] rows) {
+    long[] rowFlags = flags.getAll(rows);
+    BitSet indexes = new BitSet();
+    for (int index = 0; index < rows.length; index++) {
+      if ((rowFlags[index] & HAS_LOSERS) != 0) {
+        indexes.set(index);
+      }
+    }
+    return indexes;
   }
 
   /** Returns whether the only leaf is a {@link Body#isCompactTombstone compact tombstone}. */

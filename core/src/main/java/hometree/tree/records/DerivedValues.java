@@ -39,9 +39,6 @@ public final class DerivedValues {
   private final RowColumns columns;
   private final ListedNames names;
 
-  private int recentContainer = RecordTable.NONE;
-  private String recentDevice = "";
-
   public DerivedValues(RecordView view) {
     this.view = view;
     state = view.getState();
@@ -50,18 +47,27 @@ public final class DerivedValues {
     names = new ListedNames(state);
   }
 
-  /** Returns {@link hometree.tree.Entry#device}. */
-  public String formatDevice(int row) {
-    // Only a directory can be the cut of a cycle.
-    int container =
-        (columns.getDirectoryWord(row / Long.SIZE) >>> row & 1) != 0
-            ? state.layout.getContainer(row)
-            : state.table.getParentRecord(row);
-    if (container != recentContainer) {
-      recentContainer = container;
-      recentDevice = findDevice(container);
+  /** Returns {@link hometree.tree.Entry#device} of each of {@code rows}. */
+  public String[] formatDevices(int[] rows) {
+    long[] parents = new long[rows.length];
+    state.table.readParentRecords(rows, rows.length, parents);
+    String[] devices = new String[rows.length];
+    int recentContainer = RecordTable.NONE;
+    String recentDevice = "";
+    for (int index = 0; index < rows.length; index++) {
+      int row = rows[index];
+      // Only a directory can be the cut of a cycle.
+      int container =
+          (columns.getDirectoryWord(row / Long.SIZE) >>> row & 1) != 0
+              ? state.layout.getContainer(row)
+              : (int) parents[index];
+      if (container != recentContainer) {
+        recentContainer = container;
+        recentDevice = findDevice(container);
+      }
+      devices[index] = recentDevice;
     }
-    return recentDevice;
+    return devices;
   }
 
   private String findDevice(int container) {

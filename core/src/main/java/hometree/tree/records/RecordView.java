@@ -7,6 +7,7 @@ import hometree.index.RecordTable;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.tree.Annotations;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
 import hometree.tree.EntryFactory;
@@ -19,6 +20,7 @@ import hometree.tree.listing.TreeState;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.order.SharedBitmaps;
 import hometree.tree.structure.DiskLayout;
+import hometree.tree.view.Inspector;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SortedMap;
@@ -41,7 +43,7 @@ public final class RecordView {
    * The rows, of either view, that may differ.
    *
    * @param derivedRows in their visibility, their row sets or their {@link DerivedValues}
-   * @param annotationRows in {@link #findDetails} or {@link #listAnnotatedCopies}
+   * @param annotationRows in {@link #findAnnotations} or {@link #listAnnotatedCopies}
    */
   public record Difference(RoaringBitmap derivedRows, RoaringBitmap annotationRows) {}
 
@@ -131,9 +133,9 @@ public final class RecordView {
     return difference;
   }
 
-  /** Returns whether {@code row} has a conflict, or it or a copy was ever annotated. */
-  public boolean isAnnotated(int row) {
-    return annotatedRows.contains(row) || conflictedRows.contains(row);
+  /** Returns those of {@code rows} that have a conflict, or whose copies were ever annotated. */
+  public RoaringBitmap selectAnnotatedRows(RoaringBitmap rows) {
+    return selectMembers(rows, annotatedRows, conflictedRows);
   }
 
   /** Returns at least the rows whose component has a display name. */
@@ -148,10 +150,14 @@ public final class RecordView {
         propertyRow -> action.accept(state.table.getRevisionId(propertyRow)));
   }
 
-  /** Returns the details of {@code row} by its ID, without its path and its copies. */
-  public @Nullable EntryDetails findDetails(int row) {
+  /** The history may lack the revisions of the entry {@code row} itself. */
+  public @Nullable Annotations findAnnotations(int row) {
+    if (!isScoped()) {
+      return new Inspector(state).describeAnnotations(row);
+    }
     Entry entry = new EntryFactory(state).createEntry(new Location.OfRow("", row, false));
-    return source.reader().findDetails(entry);
+    EntryDetails details = source.reader().findDetails(entry);
+    return details == null ? null : Annotations.ofDetails(details);
   }
 
   /** Returns the rows of {@link EntryDetails#annotatedCopies}. */

@@ -38,6 +38,9 @@ final class FilterCompiler {
   /** Each prepared word takes two bits per row, so further words climb from each file instead. */
   private static final int MAX_PREPARED_WORDS = 6;
 
+  /** Such a scan takes longer than testing the name of every tag. */
+  private static final int MIN_LARGE_SCAN_ROWS = 16_384;
+
   private final Rule rule;
   private final Expression expression;
   private final ReplicaSnapshot snapshot;
@@ -48,6 +51,7 @@ final class FilterCompiler {
   private final RangeFilters ranges;
   private final UntrustedFields untrusted;
   private final boolean isFullScan;
+  private final boolean isLargeScan;
   private final boolean isExact;
   private final boolean excludesByCopies;
   private final IdentityHashMap<RoaringBitmap, RowFilter> recordFilters = new IdentityHashMap<>();
@@ -73,6 +77,7 @@ final class FilterCompiler {
     this.resolver = resolver;
     this.locations = new LocationFilters(snapshot, resolver, scannedRowCount);
     this.isFullScan = scannedRowCount == snapshot.getRowCount();
+    this.isLargeScan = scannedRowCount >= MIN_LARGE_SCAN_ROWS;
     this.isExact = rule.matchesExactly();
     this.excludesByCopies = rule.excludesByCopies();
     this.ranges = new RangeFilters(snapshot, isFullScan ? resolver.getSegments() : null);
@@ -227,7 +232,7 @@ final class FilterCompiler {
     AnnotationIndex annotations = resolver.getAnnotationIndex();
     // There are far fewer tags than tagged files.
     RoaringBitmap records =
-        isFullScan
+        isFullScan || isLargeScan
             ? tagCandidates.computeIfAbsent(
                 term,
                 _ ->

@@ -3,6 +3,7 @@ package hometree.tree.rule;
 import hometree.tree.column.NameTrigrams;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /** Tests 64 rows at a time. An instance belongs to one thread. */
 @FunctionalInterface
@@ -12,8 +13,20 @@ interface RowFilter {
 
   /** Matches no row. */
   static RowFilter ofNone() {
-    RowFilter filter = (_, _) -> 0;
-    return filter.skippingWords(_ -> 0);
+    return new None();
+  }
+
+  /** A conjunction or disjunction omits what this decides. */
+  record None() implements RowFilter {
+    @Override
+    public long filterWord(int firstRow, long candidates) {
+      return 0;
+    }
+
+    @Override
+    public long selectWords(int firstRow) {
+      return 0;
+    }
   }
 
   /**
@@ -66,6 +79,9 @@ interface RowFilter {
 
   /** Returns a filter in which each operand sees only the rows that all earlier ones matched. */
   static RowFilter ofAll(RowFilter... operands) {
+    if (Stream.of(operands).anyMatch(None.class::isInstance)) {
+      return ofNone();
+    }
     return new RowFilter() {
       @Override
       public long filterWord(int firstRow, long candidates) {
@@ -88,7 +104,12 @@ interface RowFilter {
   }
 
   /** Returns a filter in which each operand sees only the rows that no earlier one matched. */
-  static RowFilter ofAny(RowFilter... operands) {
+  static RowFilter ofAny(RowFilter... filters) {
+    RowFilter[] operands =
+        Stream.of(filters).filter(each -> !(each instanceof None)).toArray(RowFilter[]::new);
+    if (operands.length < 2) {
+      return operands.length == 0 ? ofNone() : operands[0];
+    }
     return new RowFilter() {
       @Override
       public long filterWord(int firstRow, long candidates) {

@@ -12,6 +12,7 @@ import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.model.Volume;
+import hometree.tree.Annotations;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
 import hometree.tree.RevisionInfo;
@@ -40,14 +41,46 @@ public final class Inspector {
   }
 
   EntryDetails createDetails(Location location, Entry entry, String path) {
+    Annotations annotations = describeRecords(readRecords(location, entry));
+    Folder folder = null;
+    if (location instanceof Location.OfFolder(FolderTree.Node node) && node.parent != null) {
+      folder = node.getDefinition().folder();
+      annotations.revisions().putAll(node.getDefinition().revisions());
+    }
+    return new EntryDetails(
+        entry,
+        path,
+        annotations.attributes(),
+        annotations.revisions(),
+        annotations.tags(),
+        annotations.linkFolderIds(),
+        folder,
+        annotations.conflicts(),
+        annotations.history(),
+        List.of());
+  }
+
+  /** The history may lack the revisions of the disk entry {@code row} itself. */
+  public Annotations describeAnnotations(int row) {
+    Component component = Component.ofRecord(state.snapshot, state.table.getRecord(row));
+    List<RecordState> records = new ArrayList<>(component.readAnnotations().values());
+    if (state.table.hasLosers(row)) {
+      records.add(state.table.readState(row));
+    }
+    return describeRecords(records);
+  }
+
+  private Annotations describeRecords(List<RecordState> records) {
     Map<String, String> attributes = new TreeMap<>();
     Map<String, Id> revisions = new TreeMap<>();
     Map<String, String> tagsByFoldedForm = new TreeMap<>();
     Map<String, Id> linkFolderIds = new TreeMap<>();
     List<Revision> conflicts = new ArrayList<>();
     List<Revision> history = new ArrayList<>();
-    for (RecordState record : readRecords(location, entry)) {
-      conflicts.addAll(state.snapshot.omitSupersededLeaves(record).conflicts());
+    for (RecordState record : records) {
+      if (record.leaves().size() > 1) {
+        conflicts.addAll(state.snapshot.omitSupersededLeaves(record).conflicts());
+      }
       history.add(record.winner());
       history.addAll(record.history());
       String field = record.key().field();
@@ -70,29 +103,23 @@ public final class Inspector {
         linkFolderIds.put(DeletedFolders.getLastPath(state, body.parent()), body.parent());
       }
     }
-    Folder folder = null;
-    if (location instanceof Location.OfFolder(FolderTree.Node node) && node.parent != null) {
-      folder = node.getDefinition().folder();
-      revisions.putAll(node.getDefinition().revisions());
-    }
-    return new EntryDetails(
-        entry,
-        path,
+    return new Annotations(
         attributes,
         revisions,
         List.copyOf(tagsByFoldedForm.values()),
         linkFolderIds,
-        folder,
         describeRevisions(conflicts),
-        describeRevisions(history),
-        List.of());
+        describeRevisions(history));
   }
 
   List<RevisionInfo> describeRevisions(List<Revision> revisions) {
-    return revisions.stream()
-        .sorted(Comparator.reverseOrder())
-        .map(this::describeRevision)
-        .toList();
+    List<Revision> sorted = new ArrayList<>(revisions);
+    sorted.sort(Comparator.reverseOrder());
+    List<RevisionInfo> descriptions = new ArrayList<>(sorted.size());
+    for (Revision revision : sorted) {
+      descriptions.add(describeRevision(revision));
+    }
+    return descriptions;
   }
 
   public RevisionInfo describeRevision(Revision revision) {

@@ -3,9 +3,10 @@ package hometree.api.offline;
 import hometree.codec.ByteWriter;
 import hometree.model.Fields;
 import hometree.model.Id;
-import hometree.tree.EntryDetails;
+import hometree.tree.Annotations;
 import hometree.tree.RevisionInfo;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +33,7 @@ final class AnnotationEncoder {
 
   private AnnotationEncoder() {}
 
-  static byte[] encodeDetails(EntryDetails details, List<Id> copyIds) {
+  static byte[] encodeAnnotations(Annotations details, List<Id> copyIds) {
     AnnotationEncoder encoder = new AnnotationEncoder();
     encoder.writeMap(details.attributes(), encoder::writeText);
     encoder.writeList(details.tags(), tag -> encoder.writeText(Fields.TAG_PREFIX + tag));
@@ -40,9 +41,9 @@ final class AnnotationEncoder {
     encoder.writeList(copyIds, encoder::writeId);
     encoder.writeMap(details.revisions(), encoder::writeId);
     encoder.writeList(details.conflicts(), encoder::writeRevision);
-    encoder.writeList(
-        details.history().stream().filter(each -> !ENTITY_FIELDS.contains(each.field())).toList(),
-        encoder::writeRevision);
+    List<RevisionInfo> history = new ArrayList<>(details.history());
+    history.removeIf(each -> ENTITY_FIELDS.contains(each.field()));
+    encoder.writeList(history, encoder::writeRevision);
     return encoder.output.toByteArray();
   }
 

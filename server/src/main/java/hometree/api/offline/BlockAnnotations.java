@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -45,11 +46,10 @@ final class BlockAnnotations {
   }
 
   /**
-   * Returns the annotations of {@code blockRows} in {@code view}, in which only those of {@code
-   * changedRows} differ from these.
+   * Returns the annotations of the block's annotated rows {@code newRows} in {@code view}, in which
+   * only those of {@code changedRows} differ from these.
    */
-  BlockAnnotations advanceTo(RecordView view, int[] blockRows, RoaringBitmap changedRows) {
-    int[] newRows = IntStream.of(blockRows).filter(view::isAnnotated).toArray();
+  BlockAnnotations advanceTo(RecordView view, int[] newRows, RoaringBitmap changedRows) {
     if (Arrays.equals(rows, newRows) && IntStream.of(rows).noneMatch(changedRows::contains)) {
       return this;
     }
@@ -83,34 +83,63 @@ final class BlockAnnotations {
     return new BlockAnnotations(newRows, newBuckets, retained.toByteArray());
   }
 
-  /** Returns the segment of the entries of {@code bucket} that {@code changes} has, or of all. */
-  List<byte[]> encodeSegment(RecordView view, int bucket, @Nullable ChangeFeed changes) {
+  /** Returns the entries of {@code bucket}, which are read when they are first needed. */
+  SegmentSource openBucket(RecordView view, int bucket) {
+    return new SegmentSource() {
+      private @Nullable List<EncodedAnnotations> entries;
+
+      @Override
+      public BitSet selectRanks(@Nullable ChangeFeed changes) {
+        List<EncodedAnnotations> all = loadEntries();
+        BitSet ranks = new BitSet();
+        for (int rank = 0; rank < all.size(); rank++) {
+          ranks.set(rank, changes == null || all.get(rank).hasChangeIn(changes));
+        }
+        return ranks;
+      }
+
+      @Override
+      public List<byte[]> encodeSegment(BitSet ranks) {
+        ByteWriter contents = new ByteWriter();
+        ranks.stream().forEach(rank -> contents.writeBytes(loadEntries().get(rank).bytes));
+        return List.of(contents.toByteArray());
+      }
+
+      private List<EncodedAnnotations> loadEntries() {
+        if (entries == null) {
+          entries = listEntries(view, bucket);
+        }
+        return entries;
+      }
+    };
+  }
+
+  private List<EncodedAnnotations> listEntries(RecordView view, int bucket) {
     Int2ObjectMap<EncodedAnnotations> known = indexRetainedEntries();
-    List<EncodedAnnotations> entries =
-        IntStream.of(rows)
-            .filter(row -> view.getId(row).sequence() % buckets.size() == bucket)
-            .mapToObj(row ->
-                known.containsKey(row) ? known.get(row) : EncodedAnnotations.encodeRow(view, row))
-            .filter(Objects::nonNull)
-            .filter(entry ->
-                changes == null || entry.sourceRevisions.stream().anyMatch(changes::contains))
-            .toList();
-    Id[] ids = entries.stream().map(entry -> entry.id).toArray(Id[]::new);
-    ByteWriter contents = new ByteWriter();
-    entries.forEach(entry -> contents.writeBytes(entry.bytes));
-    return List.of(
-        new ByteWriter().writeBytes(BlockEncoder.encodeIds(0, ids).toByteArray()).toByteArray(),
-        contents.toByteArray());
+    List<EncodedAnnotations> entries = new ArrayList<>();
+    for (int row : rows) {
+      if (buckets.size() == 1 || view.getId(row).sequence() % buckets.size() == bucket) {
+        EncodedAnnotations entry =
+            known.containsKey(row) ? known.get(row) : EncodedAnnotations.encodeRow(view, row);
+        if (entry != null) {
+          entries.add(entry);
+        }
+      }
+    }
+    return entries;
   }
 
   private static Part encodeBucket(List<Id> ids, IntArrayList hashes, int bucketCount, int bucket) {
-    int[] indexes =
-        IntStream.range(0, ids.size())
-            .filter(index -> ids.get(index).sequence() % bucketCount == bucket)
-            .toArray();
-    int checksum = IntStream.of(indexes).map(hashes::getInt).sum();
-    Id[] bucketIds = IntStream.of(indexes).mapToObj(ids::get).toArray(Id[]::new);
-    return new Part(BlockEncoder.encodeIds(checksum, bucketIds).toByteArray());
+    IdSet bucketIds = new IdSet();
+    int checksum = 0;
+    for (int index = 0; index < ids.size(); index++) {
+      Id id = ids.get(index);
+      if (id.sequence() % bucketCount == bucket) {
+        bucketIds.addId(id.stream(), id.sequence());
+        checksum += hashes.getInt(index);
+      }
+    }
+    return new Part(bucketIds.writeTo(new ByteWriter().writeSignedVarint(checksum)).toByteArray());
   }
 
   private Int2ObjectMap<EncodedAnnotations> indexRetainedEntries() {

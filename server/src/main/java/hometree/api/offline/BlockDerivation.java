@@ -1,7 +1,10 @@
 package hometree.api.offline;
 
+import hometree.index.ChangeFeed;
 import hometree.tree.records.RecordView;
 import java.lang.ref.SoftReference;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,7 +19,28 @@ final class BlockDerivation {
    */
   record Block(Part values, BlockAnnotations annotations, SoftReference<int[]> rows) {
     int[] loadRows(BlockKey key, RecordView view) {
-      return Objects.requireNonNullElseGet(rows.get(), () -> key.listRows(view));
+      return Objects.requireNonNullElseGet(rows.get(), () -> key.listRows(view, new IdSet()));
+    }
+
+    SegmentSource openRows(BlockKey key, RecordView view) {
+      return new SegmentSource() {
+        @Override
+        public BitSet selectRanks(@Nullable ChangeFeed changes) {
+          int[] blockRows = loadRows(key, view);
+          if (changes != null) {
+            return changes.findChangedIndexes(blockRows);
+          }
+          BitSet ranks = new BitSet();
+          ranks.set(0, blockRows.length);
+          return ranks;
+        }
+
+        @Override
+        public List<byte[]> encodeSegment(BitSet ranks) {
+          return SegmentEncoder.encodeSegment(
+              view.getState(), RankTable.selectRows(loadRows(key, view), ranks));
+        }
+      };
     }
   }
 
@@ -34,28 +58,37 @@ final class BlockDerivation {
 
   /** Returns null for an empty block. */
   @Nullable Block deriveBlock(BlockKey key, @Nullable Block old) {
-    int[] rows = key.listRows(view);
+    IdSet ids = new IdSet();
+    int[] rows = key.listRows(view, ids);
     if (rows.length == 0) {
       return null;
     }
     BlockEncoder encoder =
         Objects.requireNonNullElseGet(idleEncoders.poll(), () -> new BlockEncoder(view));
-    byte[] values = encoder.encodeBlock(rows);
+    RankTable ranks = new RankTable(rows);
+    byte[] values = encoder.encodeBlock(rows, ids, ranks);
     idleEncoders.add(encoder);
     BlockAnnotations annotations = old == null ? BlockAnnotations.EMPTY : old.annotations();
     return new Block(
         Part.reuseOrCreate(old == null ? null : old.values(), values),
-        annotations.advanceTo(view, rows, annotationRows),
+        annotations.advanceTo(view, selectAnnotated(rows, ranks), annotationRows),
         new SoftReference<>(rows));
   }
 
   /** As {@link #deriveBlock}, if only annotations have changed. */
   @Nullable Block deriveAnnotations(BlockKey key, @Nullable Block old) {
-    return old == null
-        ? null
-        : new Block(
-            old.values(),
-            old.annotations().advanceTo(view, old.loadRows(key, view), annotationRows),
-            old.rows());
+    if (old == null) {
+      return null;
+    }
+    int[] rows = old.loadRows(key, view);
+    return new Block(
+        old.values(),
+        old.annotations()
+            .advanceTo(view, selectAnnotated(rows, new RankTable(rows)), annotationRows),
+        old.rows());
+  }
+
+  private int[] selectAnnotated(int[] rows, RankTable ranks) {
+    return RankTable.selectRows(rows, ranks.findRanks(view.selectAnnotatedRows(ranks.blockRows)));
   }
 }

@@ -8,18 +8,19 @@ import hometree.tree.records.DerivedValues;
 import hometree.tree.records.RecordView;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 
 /**
- * Encodes the derived values of one block: the checksum of its rows, the IDs of its live entries,
+ * Encodes the derived values of one block: a hash of its revisions, the IDs of its live entries,
  * and named run-length columns in the order of those IDs. {@code web/offline/block-values.js} reads
  * them. Not thread-safe.
  */
 final class BlockEncoder {
+  private static final int HASH_MULTIPLIER = 0x9E3779B1;
+
   private final RecordView view;
   private final DerivedValues values;
 
@@ -28,25 +29,23 @@ final class BlockEncoder {
     values = new DerivedValues(view);
   }
 
-  /** {@code rows} is the result of {@link BlockKey#listRows}. */
-  byte[] encodeBlock(int[] rows) {
+  /** {@code rows} and {@code ids} are the results of {@link BlockKey#listRows}. */
+  byte[] encodeBlock(int[] rows, IdSet ids, RankTable ranks) {
     TreeState state = view.getState();
-    ByteWriter output =
-        encodeIds(SegmentEncoder.computeChecksum(state, rows), state.table.readRecordIds(rows));
-    RankTable ranks = new RankTable(rows);
-    BitSet allRanks = new BitSet();
-    allRanks.set(0, rows.length);
+    ByteWriter output = ids.writeTo(new ByteWriter().writeSignedVarint(hashRevisions(rows)));
     BitSet groupedRanks = new BitSet();
     CopyGroups groups = state.getCopyGroups();
     for (int rank = 0; rank < rows.length && !groups.isEmpty(); rank++) {
       groupedRanks.set(rank, groups.isGrouped(rows[rank]));
     }
     BitSet namedRanks = ranks.findRanks(view.getNamedRows());
-    writeTexts(output, "device", rows, allRanks, values::formatDevice);
+    writeTexts(output, "device", values.formatDevices(rows));
     writeTexts(output, "copy count", rows, groupedRanks, values::formatCopyCount);
     writeTexts(output, "copy directories", rows, groupedRanks, values::formatCopyDirectories);
     writeTexts(output, "copy group", rows, groupedRanks, values::formatCopyGroup);
     if (view.isScoped()) {
+      BitSet allRanks = new BitSet();
+      allRanks.set(0, rows.length);
       writeTexts(output, "visible ancestor", rows, allRanks, values::formatVisibleAncestor);
     }
     writeTexts(output, "display name", rows, namedRanks, values::formatDisplayName);
@@ -61,35 +60,22 @@ final class BlockEncoder {
     return output.toByteArray();
   }
 
-  /**
-   * Writes {@code checksum}, and each stream of the ascending {@code ids} with its first sequence
-   * number and the set of the distances from that.
-   */
-  static ByteWriter encodeIds(int checksum, Id[] ids) {
-    ByteWriter output = new ByteWriter().writeSignedVarint(checksum);
-    Map<Id, BitSet> distancesByFirstId = new LinkedHashMap<>();
-    Id first = Id.NONE;
-    BitSet distances = new BitSet();
-    for (Id id : ids) {
-      if (id.stream() != first.stream()) {
-        first = id;
-        distances = new BitSet();
-        distancesByFirstId.put(id, distances);
-      }
-      distances.set((int) (id.sequence() - first.sequence()));
+  static int mixHash(int hash, int value) {
+    int product = (hash ^ value) * HASH_MULTIPLIER;
+    return product ^ (product >>> 15);
+  }
+
+  /** Makes the block's digest depend on the versions of its rows. */
+  private int hashRevisions(int[] rows) {
+    int sum = 0;
+    for (Id revision : view.getState().table.readRevisionIds(rows)) {
+      sum += mixHash(mixHash(0, Long.hashCode(revision.stream())), (int) revision.sequence());
     }
-    output.writeVarint(ids.length).writeVarint(distancesByFirstId.size());
-    distancesByFirstId.forEach((id, set) ->
-        output
-            .writeString(HexFormat.of().toHexDigits(id.stream()))
-            .writeVarint(id.sequence())
-            .writeVarint(set.cardinality())
-            .writeBytes(encodeRuns(set)));
-    return output;
+    return sum;
   }
 
   /** Returns the length of each gap, and of the run that follows it. */
-  private static byte[] encodeRuns(BitSet set) {
+  static byte[] encodeRuns(BitSet set) {
     ByteWriter runs = new ByteWriter();
     for (int end = 0, start; (start = set.nextSetBit(end)) >= 0; ) {
       runs.writeVarint(start - end);
@@ -99,17 +85,18 @@ final class BlockEncoder {
     return runs.toByteArray();
   }
 
-  /**
-   * Writes the distinct texts, then each run's length and text index, unless all are empty. Only
-   * {@code ranks} can have a text.
-   */
+  /** Only {@code ranks} can have a text. */
   private static void writeTexts(
       ByteWriter output, String name, int[] rows, BitSet ranks, IntFunction<String> formatValue) {
-    if (ranks.isEmpty()) {
-      return;
+    if (!ranks.isEmpty()) {
+      String[] texts = new String[rows.length];
+      Arrays.setAll(texts, rank -> ranks.get(rank) ? formatValue.apply(rows[rank]) : "");
+      writeTexts(output, name, texts);
     }
-    String[] texts = new String[rows.length];
-    Arrays.setAll(texts, rank -> ranks.get(rank) ? formatValue.apply(rows[rank]) : "");
+  }
+
+  /** Writes the distinct texts, then each run's length and text index, unless all are empty. */
+  private static void writeTexts(ByteWriter output, String name, String[] texts) {
     Map<String, Integer> indexesByText = new LinkedHashMap<>();
     ByteWriter runs = new ByteWriter();
     for (int start = 0, end = 1; start < texts.length; end++) {

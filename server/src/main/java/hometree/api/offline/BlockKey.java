@@ -6,9 +6,11 @@ import hometree.model.Id;
 import hometree.tree.records.RecordView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
+import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -32,12 +34,18 @@ record BlockKey(long stream, int index) implements Comparable<BlockKey> {
   /** Returns the blocks that hold the IDs of {@code rows}. */
   static Set<BlockKey> collectKeys(RecordView view, RoaringBitmap rows) {
     Set<BlockKey> keys = new HashSet<>();
-    rows.forEach((int row) -> keys.add(ofId(view.getId(row))));
+    int[] batch = new int[BLOCK_LENGTH];
+    for (BatchIterator iterator = rows.getBatchIterator(); iterator.hasNext(); ) {
+      int count = iterator.nextBatch(batch);
+      for (Id id : view.getState().table.readRecordIds(Arrays.copyOf(batch, count))) {
+        keys.add(ofId(id));
+      }
+    }
     return keys;
   }
 
-  /** Returns the visible rows of this block in ascending order of ID. */
-  int[] listRows(RecordView view) {
+  /** Returns the visible rows of this block in ascending order of ID, and fills {@code ids}. */
+  int[] listRows(RecordView view, IdSet ids) {
     ReplicaSnapshot snapshot = view.getState().snapshot;
     long start = stream == 0 ? 1 : Math.max(SHARED_LENGTH, (long) index * BLOCK_LENGTH);
     long end = stream == 0 ? SHARED_LENGTH : (index + 1L) * BLOCK_LENGTH;
@@ -46,13 +54,15 @@ record BlockKey(long stream, int index) implements Comparable<BlockKey> {
             ? snapshot.findStreams(other -> ofId(new Id(other, 1)).equals(this))
             : new long[] {stream};
     LongArrays.quickSort(streams, Long::compareUnsigned);
-    IntArrayList rows = new IntArrayList();
+    IntArrayList rows = new IntArrayList(BLOCK_LENGTH);
+    RoaringBitmap visibleRows = view.getVisibleRows();
     for (long each : streams) {
       long last = Math.min(end - 1, snapshot.getSequence(each));
       for (long sequence = start; sequence <= last; sequence++) {
         int row = snapshot.findRow(snapshot.getTable().findRecord(new Id(each, sequence)));
-        if (row != RecordTable.NONE && view.getVisibleRows().contains(row)) {
+        if (row != RecordTable.NONE && visibleRows.contains(row)) {
           rows.add(row);
+          ids.addId(each, sequence);
         }
       }
     }

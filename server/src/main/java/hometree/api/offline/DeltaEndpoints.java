@@ -49,9 +49,11 @@ public final class DeltaEndpoints implements Endpoints {
    * next one. A long crawl is urgent only for its first seconds, which bounds the wait.
    */
   private void awaitBacklog() {
-    while (node.getSyncStatus().missingChanges() > MAX_UNAWAITED_CHANGES
+    int maxMissingChanges = MAX_UNAWAITED_CHANGES;
+    while (node.getSyncStatus().missingChanges() > maxMissingChanges
         && node.getScheduler().getLoad().hasUrgentBacklog()
         && !Thread.currentThread().isInterrupted()) {
+      maxMissingChanges = 0;
       LockSupport.parkNanos(BACKLOG_POLL_INTERVAL.toNanos());
     }
   }

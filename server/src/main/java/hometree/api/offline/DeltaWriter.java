@@ -1,6 +1,5 @@
 package hometree.api.offline;
 
-import hometree.codec.ByteWriter;
 import hometree.http.Json;
 import hometree.index.ChangeFeed;
 import hometree.model.VersionVector;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes what a phone lacks of one snapshot: a header, a {@link CompressedFrame frame} for each
@@ -23,16 +21,10 @@ import org.jspecify.annotations.Nullable;
  * soon as its block is derived. {@code web/offline/tree-delta.js} reads them.
  */
 final class DeltaWriter {
-  /** Increases with each change of an encoding. */
-  private static final int FORMAT = 4;
+  /** Increases with each change of an encoding, or of how a file's name gives its kind. */
+  private static final int FORMAT = 5;
 
   private static final Part FOLDING = new Part(FoldingTable.JSON);
-  private static final VersionVector NO_POSITION = VersionVector.of(List.of());
-
-  /** Returns a part's segment: the entries that {@code changes} has, or all if that is null. */
-  private interface SegmentSource {
-    List<byte[]> encodeSegment(@Nullable ChangeFeed changes);
-  }
 
   private record Frame(String key, Part part, SegmentSource source) {}
 
@@ -61,13 +53,14 @@ final class DeltaWriter {
           headerWriter.writeMembers(json);
         });
     Set<String> removedKeys = new TreeSet<>(request.digestsByKey().keySet());
-    writeFrame(writer, new Frame("folding", FOLDING, _ -> List.of()), removedKeys);
+    writeFrame(writer, new Frame("context", index.context, SegmentSource.EMPTY), removedKeys);
+    writeFrame(writer, new Frame("folding", FOLDING, SegmentSource.EMPTY), removedKeys);
     for (Map.Entry<BlockKey, LazyBlock> entry : index.blocks.entrySet()) {
       for (Frame frame : listFrames(entry.getKey(), entry.getValue())) {
         writeFrame(writer, frame, removedKeys);
       }
     }
-    writeFrame(writer, new Frame("outline", index.outline, _ -> List.of()), removedKeys);
+    writeFrame(writer, new Frame("outline", index.outline, SegmentSource.EMPTY), removedKeys);
     writeJsonFrame(writer, "trailer", json -> Json.writeStrings(json, "removed_keys", removedKeys));
     writer.writeTrailer();
   }
@@ -98,19 +91,14 @@ final class DeltaWriter {
       return List.of();
     }
     List<Frame> frames = new ArrayList<>();
-    frames.add(
-        new Frame(
-            formatValuesKey(key),
-            block.values(),
-            changes -> encodeRows(block.loadRows(key, view), changes)));
+    frames.add(new Frame(formatValuesKey(key), block.values(), block.openRows(key, view)));
     List<Part> buckets = block.annotations().buckets;
     for (int bucket = 0; bucket < buckets.size(); bucket++) {
-      int remainder = bucket;
       frames.add(
           new Frame(
-              formatBucketPrefix(key) + buckets.size() + "/" + remainder,
-              buckets.get(remainder),
-              changes -> block.annotations().encodeSegment(view, remainder, changes)));
+              formatBucketPrefix(key) + buckets.size() + "/" + bucket,
+              buckets.get(bucket),
+              block.annotations().openBucket(view, bucket)));
     }
     return frames;
   }
@@ -147,17 +135,6 @@ final class DeltaWriter {
             ? null
             : feedsByPosition.computeIfAbsent(
                 position, _ -> ChangeFeed.openAfter(view.getState().snapshot, position));
-    return part.loadFrame(
-        position == null || changes == null ? NO_POSITION : position,
-        () -> {
-          List<byte[]> sections = new ArrayList<>(source.encodeSegment(changes));
-          sections.addFirst(new ByteWriter().writeBytes(part.bytes).toByteArray());
-          return new CompressedFrame(key, part.digest, sections);
-        });
-  }
-
-  private List<byte[]> encodeRows(int[] rows, @Nullable ChangeFeed changes) {
-    return SegmentEncoder.encodeSegment(
-        view.getState(), changes == null ? rows : changes.selectChangedRows(rows));
+    return part.loadFrame(key, changes == null ? null : position, changes, source);
   }
 }

@@ -2,12 +2,12 @@ package hometree.api.offline;
 
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
+import hometree.index.ChangeFeed;
 import hometree.model.Id;
-import hometree.tree.EntryDetails;
+import hometree.tree.Annotations;
 import hometree.tree.records.RecordView;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@link AnnotationEncoder} for one entry. Immutable. */
@@ -18,7 +18,7 @@ final class EncodedAnnotations {
   final int hash;
 
   /** A phone that had all of these revisions probably has {@link #bytes}; the checksum decides. */
-  final List<Id> sourceRevisions;
+  private final List<Id> sourceRevisions;
 
   private EncodedAnnotations(int row, Id id, byte[] bytes, int hash, List<Id> sourceRevisions) {
     this.row = row;
@@ -44,9 +44,18 @@ final class EncodedAnnotations {
     output.writeList(sourceRevisions, ByteWriter::writeId);
   }
 
+  boolean hasChangeIn(ChangeFeed changes) {
+    for (Id revision : sourceRevisions) {
+      if (changes.contains(revision)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns null if {@code row} has nothing to store. */
   static @Nullable EncodedAnnotations encodeRow(RecordView view, int row) {
-    EntryDetails details = view.findDetails(row);
+    Annotations details = view.findAnnotations(row);
     int[] copies = view.listAnnotatedCopies(row);
     if (details == null
         || (details.revisions().isEmpty() && details.conflicts().isEmpty() && copies.length == 0)) {
@@ -55,18 +64,18 @@ final class EncodedAnnotations {
     List<Id> sources = new ArrayList<>(details.revisions().values());
     details.conflicts().forEach(conflict -> sources.add(conflict.revision()));
     if (!details.conflicts().isEmpty()) {
-      sources.add(details.entry().revision());
+      sources.add(view.getState().table.getRevisionId(row));
     }
+    Id id = view.getId(row);
+    List<Id> copyIds = new ArrayList<>(copies.length);
     for (int copy : copies) {
+      copyIds.add(view.getId(copy));
       view.forEachPropertyRevision(copy, sources::add);
     }
-    Id id = details.entry().recordId();
-    byte[] bytes =
-        AnnotationEncoder.encodeDetails(
-            details, IntStream.of(copies).mapToObj(view::getId).toList());
+    byte[] bytes = AnnotationEncoder.encodeAnnotations(details, copyIds);
     int hash = (int) id.sequence();
     for (byte value : bytes) {
-      hash = SegmentEncoder.mixHash(hash, value & 0xff);
+      hash = BlockEncoder.mixHash(hash, value & 0xff);
     }
     return new EncodedAnnotations(row, id, bytes, hash, sources);
   }

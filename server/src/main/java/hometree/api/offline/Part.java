@@ -1,18 +1,22 @@
 package hometree.api.offline;
 
+import hometree.codec.ByteWriter;
+import hometree.index.ChangeFeed;
 import hometree.model.Sha256;
 import hometree.model.VersionVector;
 import java.lang.ref.SoftReference;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.function.Supplier;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bytes that a phone stores, and fetches again when their digest differs. Its recent frames are
- * kept while the heap has room, so that phones at the same position share them. Thread-safe.
+ * kept while the heap has room, so that phones that lack the same entries share them. Thread-safe.
  */
 final class Part {
   private static final int DIGEST_BYTES = 9;
@@ -20,8 +24,12 @@ final class Part {
 
   final byte[] bytes;
   final String digest;
-  private final SequencedMap<VersionVector, SoftReference<CompressedFrame>> framesByPosition =
-      new LinkedHashMap<>(0);
+
+  /** A null {@code position} stands for a phone that has none of the entries. */
+  private record CachedFrame(
+      @Nullable VersionVector position, BitSet ranks, SoftReference<CompressedFrame> frame) {}
+
+  private final List<CachedFrame> cachedFrames = new ArrayList<>(0);
 
   Part(byte[] bytes) {
     this.bytes = bytes;
@@ -35,18 +43,41 @@ final class Part {
     return old != null && Arrays.equals(old.bytes, bytes) ? old : new Part(bytes);
   }
 
-  /** Returns the frame for a phone at {@code position}; a second caller waits for the first. */
+  /**
+   * Returns the frame for a phone at {@code position}, after which {@code changes} follow. Both are
+   * null for a phone without entries. A second caller waits for the first.
+   */
   synchronized CompressedFrame loadFrame(
-      VersionVector position, Supplier<CompressedFrame> encodeFrame) {
-    SoftReference<CompressedFrame> reference = framesByPosition.get(position);
-    CompressedFrame frame = reference == null ? null : reference.get();
+      String key,
+      @Nullable VersionVector position,
+      @Nullable ChangeFeed changes,
+      SegmentSource source) {
+    CompressedFrame frame = findFrame(cached -> Objects.equals(cached.position(), position));
+    if (frame != null) {
+      return frame;
+    }
+    BitSet ranks = source.selectRanks(changes);
+    frame = findFrame(cached -> cached.ranks().equals(ranks));
     if (frame == null) {
-      frame = encodeFrame.get();
-      framesByPosition.putLast(position, new SoftReference<>(frame));
-      if (framesByPosition.size() > MAX_CACHED_FRAMES) {
-        framesByPosition.pollFirstEntry();
-      }
+      List<byte[]> sections = new ArrayList<>();
+      sections.add(new ByteWriter().writeBytes(bytes).toByteArray());
+      sections.add(new ByteWriter().writeBytes(BlockEncoder.encodeRuns(ranks)).toByteArray());
+      sections.addAll(ranks.isEmpty() ? List.of() : source.encodeSegment(ranks));
+      frame = new CompressedFrame(key, digest, sections);
+    }
+    cachedFrames.add(new CachedFrame(position, ranks, new SoftReference<>(frame)));
+    if (cachedFrames.size() > MAX_CACHED_FRAMES) {
+      cachedFrames.removeFirst();
     }
     return frame;
+  }
+
+  private @Nullable CompressedFrame findFrame(Predicate<CachedFrame> isMatch) {
+    cachedFrames.removeIf(cached -> cached.frame().refersTo(null));
+    return cachedFrames.stream()
+        .filter(isMatch)
+        .findAny()
+        .map(cached -> cached.frame().get())
+        .orElse(null);
   }
 }

@@ -1,6 +1,7 @@
 package hometree.api.offline;
 
 import hometree.api.offline.BlockDerivation.Block;
+import hometree.model.HouseholdZone;
 import hometree.runtime.ResourceBudget;
 import hometree.tree.RecordSource;
 import hometree.tree.records.RecordView;
@@ -24,6 +25,7 @@ final class PartIndex {
   private static final int BLOCKS_PER_WORKER = 4;
 
   final RecordView view;
+  final Part context;
   final Part outline;
 
   /** A block may turn out to be empty. */
@@ -36,6 +38,11 @@ final class PartIndex {
 
   PartIndex(RecordSource source, @Nullable PartIndex previous) {
     view = new RecordView(source, previous == null ? null : previous.view);
+    HouseholdZone zone = view.getState().getZone();
+    context =
+        previous != null && previous.view.getState().getZone().equals(zone)
+            ? previous.context
+            : new Part(RowContext.encodeContext(zone));
     outline =
         Part.reuseOrCreate(
             previous == null ? null : previous.outline, OutlineEncoder.encodeOutline(view));

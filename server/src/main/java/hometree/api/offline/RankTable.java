@@ -6,7 +6,9 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Translates sets of rows to the <i>ranks</i> that they have in one block. Immutable. */
 final class RankTable {
-  private final RoaringBitmap blockRows;
+  /** Must not be modified. */
+  final RoaringBitmap blockRows;
+
   private final int[] sortedRows;
 
   /** The rank of each of {@link #sortedRows}. */
@@ -24,6 +26,16 @@ final class RankTable {
       ranks[index] = (int) pairs[index];
     }
     blockRows = RoaringBitmap.bitmapOf(sortedRows);
+  }
+
+  /** Returns the elements of {@code rows} at the indexes {@code ranks}. */
+  static int[] selectRows(int[] rows, BitSet ranks) {
+    int[] selected = new int[ranks.cardinality()];
+    for (int index = 0, rank = -1; index < selected.length; index++) {
+      rank = ranks.nextSetBit(rank + 1);
+      selected[index] = rows[rank];
+    }
+    return selected;
   }
 
   /** Returns the ranks of those of {@code members} that are in the block. */

@@ -3,18 +3,21 @@ package hometree.api.offline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.codec.ByteWriter;
+import hometree.index.RecordTable;
+import hometree.model.Body;
 import hometree.model.Id;
-import hometree.tree.Entry;
-import hometree.tree.EntryFactory;
+import hometree.model.RecordType;
 import hometree.tree.EntryType;
 import hometree.tree.column.LocalTimes;
 import hometree.tree.column.Names;
 import hometree.tree.listing.TreeState;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -28,7 +31,8 @@ final class SegmentEncoder {
   /** About 139,000 years. A browser's numbers hold the milliseconds of such times exactly. */
   private static final long MAX_SECONDS = 1L << 42;
 
-  private static final int HASH_MULTIPLIER = 0x9E3779B1;
+  /** A phone expands a column of one byte to this length. */
+  private static final int MAX_CONSTANT_BYTES = 8192;
 
   /** A column of IDs has its codes, and in the next column the differences of its sequences. */
   private enum Column {
@@ -51,131 +55,179 @@ final class SegmentEncoder {
     NAME_MIDDLE
   }
 
+  private final TreeState state;
+  private final RecordTable table;
+  private final LocalTimes localTimes;
   private final List<ByteWriter> columns =
       Stream.of(Column.values()).map(_ -> new ByteWriter()).toList();
-  private final long[] previousValues = new long[columns.size()];
-  private final Map<Long, Integer> indexesByStream = new LinkedHashMap<>();
-  private final Map<String, Integer> indexesByKind = new LinkedHashMap<>();
-  private byte[] previousName = {};
+  private final Long2IntMap indexesByStream = new Long2IntLinkedOpenHashMap();
+  private final Object2IntMap<String> indexesByKind = new Object2IntLinkedOpenHashMap<>();
 
-  private SegmentEncoder() {}
+  private SegmentEncoder(TreeState state) {
+    this.state = state;
+    table = state.table;
+    localTimes = new LocalTimes(state.getZone());
+  }
 
-  /** Returns the header, which has the dictionaries and the columns' lengths, and the columns. */
+  /**
+   * Returns the header and the columns. The header has the dictionaries, the length that each page
+   * has in each column, and the lengths of the columns as they are sent.
+   */
   static List<byte[]> encodeSegment(TreeState state, int[] rows) {
-    SegmentEncoder encoder = new SegmentEncoder();
+    SegmentEncoder encoder = new SegmentEncoder(state);
+    ByteWriter pageLengths = new ByteWriter();
+    int[] offsets = new int[encoder.columns.size()];
     for (int start = 0; start < rows.length; start += PAGE_ROWS) {
-      encoder.writePage(
-          state, Arrays.copyOfRange(rows, start, Math.min(rows.length, start + PAGE_ROWS)));
+      encoder.writePage(Arrays.copyOfRange(rows, start, Math.min(rows.length, start + PAGE_ROWS)));
+      for (int index = 0; index < offsets.length; index++) {
+        pageLengths.writeVarint(encoder.columns.get(index).getLength() - offsets[index]);
+        offsets[index] = encoder.columns.get(index).getLength();
+      }
     }
+    List<byte[]> columns = encoder.columns.stream().map(SegmentEncoder::shortenColumn).toList();
     ByteWriter header =
         new ByteWriter()
-            .writeVarint(rows.length)
             .writeList(
                 encoder.indexesByStream.keySet(),
                 (item, stream) -> item.writeString(HexFormat.of().toHexDigits(stream)))
             .writeList(encoder.indexesByKind.keySet(), ByteWriter::writeString)
-            .writeList(encoder.columns, (item, column) -> item.writeVarint(column.getLength()));
-    return Stream.concat(Stream.of(header), encoder.columns.stream())
-        .map(ByteWriter::toByteArray)
-        .toList();
+            .writeBytes(pageLengths.toByteArray())
+            .writeList(columns, (item, column) -> item.writeVarint(column.length));
+    return Stream.concat(Stream.of(header.toByteArray()), columns.stream()).toList();
   }
 
-  /**
-   * Returns the sum of a hash of each of {@code rows}, by which a phone checks that its segments
-   * hold exactly these versions. It covers the columns that the revision does not determine.
-   */
-  static int computeChecksum(TreeState state, int[] rows) {
-    Id[] revisions = state.table.readRevisionIds(rows);
-    long[] takenSeconds = new long[rows.length];
-    new LocalTimes(state.getZone()).readTakenSeconds(state.table, rows, rows.length, takenSeconds);
-    int sum = 0;
-    for (int index = 0; index < rows.length; index++) {
-      int hash = mixHash(0, (int) revisions[index].stream());
-      hash = mixHash(hash, (int) revisions[index].sequence());
-      hash = mixHash(hash, (int) clampSeconds(takenSeconds[index]));
-      sum += mixHash(hash, getKind(state, rows[index]).hashCode());
-    }
-    return sum;
-  }
-
-  static int mixHash(int hash, int value) {
-    int product = (hash ^ value) * HASH_MULTIPLIER;
-    return product ^ (product >>> 15);
+  /** A column whose bytes are all equal is sent as one of them. */
+  private static byte[] shortenColumn(ByteWriter column) {
+    byte[] bytes = column.getBuffer();
+    int length = column.getLength();
+    boolean isConstant =
+        length > 1
+            && length <= MAX_CONSTANT_BYTES
+            && Arrays.equals(bytes, 0, length - 1, bytes, 1, length);
+    return Arrays.copyOf(bytes, isConstant ? 1 : length);
   }
 
   private static long clampSeconds(long seconds) {
     return Math.clamp(seconds, -MAX_SECONDS, MAX_SECONDS);
   }
 
-  /** Returns the kind of a file, or the type of another entry. */
-  private static String getKind(TreeState state, int row) {
-    return switch (state.table.getType(row)) {
-      case DIRECTORY -> EntryType.DIRECTORY.getWireName();
-      case SYMLINK -> EntryType.SYMLINK.getWireName();
-      default -> state.classifyFile(row).getWireName();
-    };
-  }
-
-  private void writePage(TreeState state, int[] rows) {
-    Arrays.fill(previousValues, 0);
-    previousName = new byte[0];
-    byte[][] names = state.table.readData(rows);
-    List<Entry> entries =
-        new EntryFactory(state)
-            .createDiskEntries(rows, index -> Names.decodeName(names[index]), _ -> null);
+  private void writePage(int[] rows) {
+    Id[] ids = table.readRecordIds(rows);
+    Id[] revisions = table.readRevisionIds(rows);
+    Id[] contentVersions = table.readContentVersions(rows, revisions);
     for (int index = 0; index < rows.length; index++) {
-      Entry entry = entries.get(index);
-      writeId(Column.ID, entry.recordId());
-      writeId(Column.PARENT, state.table.getRecordId(state.table.getParentRecord(rows[index])));
-      writeId(Column.REVISION, entry.revision(), entry.recordId());
-      Id contentVersion = entry.isDirectory() ? entry.revision() : entry.contentVersion();
-      writeId(Column.CONTENT_VERSION, contentVersion, entry.revision(), entry.recordId());
-      getColumn(Column.KIND)
-          .writeVarint(
-              indexesByKind.computeIfAbsent(
-                  getKind(state, rows[index]), _ -> indexesByKind.size()));
-      getColumn(Column.SIZE).writeVarint(entry.size());
-      long seconds = clampSeconds(Math.floorDiv(entry.modifiedMillis(), 1000));
-      writeDifference(getIndex(Column.SECONDS), seconds);
-      getColumn(Column.MILLIS).writeVarint(Math.floorMod(entry.modifiedMillis(), 1000));
-      writeDifference(getIndex(Column.TAKEN_OFFSET), clampSeconds(entry.takenSeconds()) - seconds);
-      writeName(entry.name().getBytes(UTF_8));
+      RecordType type = table.getType(rows[index]);
+      if (type == RecordType.DIRECTORY) {
+        contentVersions[index] = revisions[index];
+      }
+      String kind =
+          switch (type) {
+            case DIRECTORY -> EntryType.DIRECTORY.getWireName();
+            case SYMLINK -> EntryType.SYMLINK.getWireName();
+            default -> state.classifyFile(rows[index]).getWireName();
+          };
+      indexesByKind.putIfAbsent(kind, indexesByKind.size());
+      getColumn(Column.KIND).writeVarint(indexesByKind.getInt(kind));
+    }
+    writeIds(Column.ID, ids);
+    writeIds(Column.PARENT, readParentIds(rows));
+    writeIds(Column.REVISION, revisions, ids);
+    writeIds(Column.CONTENT_VERSION, contentVersions, revisions, ids);
+    writeNumbers(rows);
+    writeNames(table.readData(rows));
+  }
+
+  private Id[] readParentIds(int[] rows) {
+    long[] parents = new long[rows.length];
+    table.readParentRecords(rows, rows.length, parents);
+    Id[] ids = new Id[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      ids[index] =
+          index > 0 && parents[index] == parents[index - 1]
+              ? ids[index - 1]
+              : table.getRecordId((int) parents[index]);
+    }
+    return ids;
+  }
+
+  /** A code is the index of an equal one of {@code aliases}, or else follows those indexes. */
+  private void writeIds(Column column, Id[] ids, Id[]... aliases) {
+    ByteWriter codes = getColumn(column);
+    ByteWriter sequences = columns.get(getIndex(column) + 1);
+    long previousSequence = 0;
+    for (int index = 0; index < ids.length; index++) {
+      Id id = ids[index];
+      int code = 0;
+      while (code < aliases.length && !aliases[code][index].equals(id)) {
+        code++;
+      }
+      if (code == aliases.length) {
+        int streamIndex = indexesByStream.getOrDefault(id.stream(), indexesByStream.size());
+        if (streamIndex == indexesByStream.size()) {
+          indexesByStream.put(id.stream(), streamIndex);
+        }
+        code += streamIndex;
+        sequences.writeSignedVarint(id.sequence() - previousSequence);
+        previousSequence = id.sequence();
+      }
+      codes.writeVarint(code);
     }
   }
 
-  /** The code is the index of an equal one of {@code aliases}, or else follows those indexes. */
-  private void writeId(Column column, Id id, Id... aliases) {
-    int code = Arrays.asList(aliases).indexOf(id);
-    if (code < 0) {
-      code =
-          aliases.length
-              + indexesByStream.computeIfAbsent(id.stream(), _ -> indexesByStream.size());
-      writeDifference(getIndex(column) + 1, id.sequence());
+  private void writeNumbers(int[] rows) {
+    long[] sizes = new long[rows.length];
+    long[] millis = new long[rows.length];
+    long[] takenSeconds = new long[rows.length];
+    table.readSizes(rows, rows.length, sizes);
+    table.readModifiedMillis(rows, rows.length, millis);
+    table.readTakenSeconds(rows, rows.length, takenSeconds);
+    long previousSeconds = 0;
+    long previousOffset = 0;
+    for (int index = 0; index < rows.length; index++) {
+      long seconds = clampSeconds(Math.floorDiv(millis[index], 1000));
+      long taken =
+          takenSeconds[index] == Body.NO_DATE
+              ? localTimes.toLocalSeconds(millis[index])
+              : takenSeconds[index];
+      long offset = clampSeconds(taken) - seconds;
+      getColumn(Column.SIZE).writeVarint(sizes[index]);
+      getColumn(Column.SECONDS).writeSignedVarint(seconds - previousSeconds);
+      getColumn(Column.MILLIS).writeVarint(Math.floorMod(millis[index], 1000));
+      getColumn(Column.TAKEN_OFFSET).writeSignedVarint(offset - previousOffset);
+      previousSeconds = seconds;
+      previousOffset = offset;
     }
-    getColumn(column).writeVarint(code);
   }
 
-  private void writeDifference(int columnIndex, long value) {
-    columns.get(columnIndex).writeSignedVarint(value - previousValues[columnIndex]);
-    previousValues[columnIndex] = value;
+  private void writeNames(byte[][] rawNames) {
+    byte[] previous = {};
+    for (byte[] raw : rawNames) {
+      byte[] name = isAscii(raw) ? raw : Names.decodeName(raw).getBytes(UTF_8);
+      int maxLength = Math.min(name.length, previous.length);
+      int prefixLength = 0;
+      while (prefixLength < maxLength && name[prefixLength] == previous[prefixLength]) {
+        prefixLength++;
+      }
+      int suffixLength = 0;
+      while (prefixLength + suffixLength < maxLength
+          && name[name.length - 1 - suffixLength] == previous[previous.length - 1 - suffixLength]) {
+        suffixLength++;
+      }
+      int middleLength = name.length - prefixLength - suffixLength;
+      getColumn(Column.NAME_PREFIX_LENGTH).writeVarint(prefixLength);
+      getColumn(Column.NAME_SUFFIX_LENGTH).writeVarint(suffixLength);
+      getColumn(Column.NAME_MIDDLE_LENGTH).writeVarint(middleLength);
+      getColumn(Column.NAME_MIDDLE).writeRaw(name, prefixLength, middleLength);
+      previous = name;
+    }
   }
 
-  private void writeName(byte[] name) {
-    int maxLength = Math.min(name.length, previousName.length);
-    int mismatch = Arrays.mismatch(name, previousName);
-    int prefixLength = mismatch < 0 ? maxLength : mismatch;
-    int suffixLength = 0;
-    while (prefixLength + suffixLength < maxLength
-        && name[name.length - 1 - suffixLength]
-            == previousName[previousName.length - 1 - suffixLength]) {
-      suffixLength++;
+  private static boolean isAscii(byte[] bytes) {
+    int union = 0;
+    for (byte value : bytes) {
+      union |= value;
     }
-    int middleLength = name.length - prefixLength - suffixLength;
-    getColumn(Column.NAME_PREFIX_LENGTH).writeVarint(prefixLength);
-    getColumn(Column.NAME_SUFFIX_LENGTH).writeVarint(suffixLength);
-    getColumn(Column.NAME_MIDDLE_LENGTH).writeVarint(middleLength);
-    getColumn(Column.NAME_MIDDLE).writeRaw(name, prefixLength, middleLength);
-    previousName = name;
+    return union >= 0;
   }
 
   private ByteWriter getColumn(Column column) {

@@ -1,7 +1,6 @@
 // A segment of annotations: the bytes that the device's `AnnotationEncoder` writes for each entry.
-import { BlockValues } from "./block-values.js";
+/** @import { BlockValues } from "./block-values.js" */
 import { ByteReader } from "./byte-reader.js";
-import { SegmentIdBuilder } from "./segment-ids.js";
 import { formatMillis } from "./time-format.js";
 import { mixHash, packSections, viewSection } from "./stored-value.js";
 
@@ -9,31 +8,40 @@ const TAG_PREFIX = "tag:";
 const [NO_VALUE, TAG_VALUE] = [0, 2];
 
 /**
- * Returns the values `ids` and `entries` of the segment that `reader` has next.
+ * Returns the value `entries` of the segment that `reader` has next, and the hash of each entry.
  * @param {ByteReader} reader
- * @returns {DecodedSegment}
+ * @param {BlockValues} bucket
+ * @param {Uint32Array} ranks of the segment's entries in `bucket`
  */
-export function decodeAnnotationSegment(reader) {
-  const header = new BlockValues(reader.readBytes());
-  const rowCount = header.liveCount;
+export function splitAnnotationSegment(reader, bucket, ranks) {
   const entries = new ByteReader(reader.bytes.subarray(reader.offset));
-  const offsets = new Uint32Array(rowCount);
-  const ids = new SegmentIdBuilder(header.listStreams(), rowCount);
-  header.forEachId((rank, streamIndex, sequence) => {
+  const [offsets, hashes] = [new Uint32Array(ranks.length), new Int32Array(ranks.length)];
+  let index = 0;
+  bucket.forEachId((rank, _, sequence) => {
+    if (index === ranks.length || ranks[index] !== rank) return;
     const length = entries.readVarint();
-    const { bytes, offset } = entries;
-    let hash = sequence | 0;
-    for (let index = offset; index < offset + length; index++)
-      hash = mixHash(hash, bytes[index] ?? 0);
-    ids.addId(streamIndex, sequence, hash);
-    offsets[rank] = offset;
-    entries.offset += length;
+    offsets[index] = entries.offset;
+    hashes[index++] = hashBytes(
+      sequence,
+      entries.bytes,
+      entries.offset,
+      (entries.offset += length),
+    );
   });
-  const values = new Map([
-    ["ids", packSections(ids.buildSections())],
-    ["entries", packSections([entries.bytes, offsets])],
-  ]);
-  return { rowCount, values };
+  return { values: new Map([["entries", packSections([entries.bytes, offsets])]]), hashes };
+}
+
+/**
+ * As the device's `EncodedAnnotations`.
+ * @param {number} seed
+ * @param {Uint8Array} bytes
+ * @param {number} start
+ * @param {number} end
+ */
+function hashBytes(seed, bytes, start, end) {
+  let hash = seed | 0;
+  for (let index = start; index < end; index++) hash = mixHash(hash, bytes[index] ?? 0);
+  return hash;
 }
 
 /** Reads the entries of one stored segment. */

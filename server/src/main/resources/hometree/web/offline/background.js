@@ -3,6 +3,7 @@ import { getSessionToken, hasErrorCode, setTransport } from "../core/api.js";
 import { liveState, subscribe } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 import { readValues } from "./database.js";
+import { scheduleIndexWrites } from "./index-writer.js";
 import {
   deliverEdits,
   isPending,
@@ -70,6 +71,7 @@ export function startOfflineSupport() {
   subscribe("records", () => changeCount++);
   subscribe("records", scheduleTask("tree", updateTree));
   subscribe("change", scheduleTask("pins", updatePins));
+  subscribe("change", scheduleIndexWrites);
   const requireSync = () => {
     resumeCount++;
     pinState.isTreeCurrent = false;
@@ -86,12 +88,13 @@ export function startOfflineSupport() {
  */
 function scheduleTask(name, task) {
   const runTask = coalesceCalls(async () => {
+    const startMillis = performance.now();
     try {
       await navigator.locks.request(name, task);
       phoneState.errors.delete(name);
     } catch (error) {
       phoneState.errors.set(name, error);
-      await sleep(RETRY_DELAY_MILLIS);
+      await sleep(startMillis + RETRY_DELAY_MILLIS - performance.now());
     }
   });
   subscribe("status", runTask);

@@ -1,16 +1,20 @@
 // Reads the derived values of one block, which the device's `BlockEncoder` writes. A rank is an index
 // into the block's live IDs; a slot is an index into the concatenation of its segments.
 import { ByteReader } from "./byte-reader.js";
-import { BLOCK_LENGTH, readSegmentIds } from "./segment-ids.js";
 import { countBelow } from "./sorted-arrays.js";
+
+/** As in the device's `BlockKey`. */
+export const BLOCK_LENGTH = 8192;
 
 const NO_BYTES = new Uint8Array(0);
 
 export class BlockValues {
   /** @type {Map<string, {firstRank: number, firstSequence: number, count: number, runs: Uint8Array, distances?: Uint16Array}>} */
   #idsByStream = new Map();
-  /** @type {Map<string, Uint8Array>} */
-  #columns = new Map();
+  /** At the first column. */
+  #reader;
+  /** @type {Map<string, Uint8Array> | null} */
+  #parsedColumns = null;
   /** @type {Map<string, {texts: string[], ends: Uint32Array, textIndexes: Uint32Array}>} */
   #textColumns = new Map();
 
@@ -25,7 +29,15 @@ export class BlockValues {
       this.#idsByStream.set(stream, { firstRank, firstSequence, count, runs: reader.readBytes() });
       firstRank += count;
     }
-    while (reader.hasRemaining()) this.#columns.set(reader.readString(), reader.readBytes());
+    this.#reader = reader;
+  }
+
+  /** A sync needs only the IDs. */
+  get #columns() {
+    if (this.#parsedColumns) return this.#parsedColumns;
+    const [reader, columns] = [this.#reader, new Map()];
+    while (reader.hasRemaining()) columns.set(reader.readString(), reader.readBytes());
+    return (this.#parsedColumns = /** @type {Map<string, Uint8Array>} */ (columns));
   }
 
   listStreams() {
@@ -132,34 +144,18 @@ export class BlockValues {
   }
 
   /**
-   * Finds the newest slot of each live ID. Returns null unless those are exactly the device's entries.
-   * @param {StoredValue[]} idColumns of the part's segments, oldest first
+   * Returns, by rank, the rank that each ID has in `other`, or -1.
+   * @param {BlockValues} other
    */
-  matchSegments(idColumns) {
-    const slots = new Int32Array(this.liveCount).fill(-1);
-    const liveHashes = new Int32Array(this.liveCount);
-    let [slotCount, matchCount] = [0, 0];
-    for (const { stream, remainders, hashes } of idColumns.flatMap(readSegmentIds)) {
-      const { firstRank, firstSequence, distances } = this.#getIds(stream);
-      const firstRemainder = firstSequence % BLOCK_LENGTH;
-      for (let index = 0, liveIndex = 0; index < remainders.length; index++) {
-        const distance = (remainders[index] ?? 0) - firstRemainder;
-        while (liveIndex < distances.length && (distances[liveIndex] ?? 0) < distance) liveIndex++;
-        if (liveIndex === distances.length || distances[liveIndex] !== distance) continue;
-        slots[firstRank + liveIndex] = slotCount + index;
-        liveHashes[firstRank + liveIndex] = hashes[index] ?? 0;
-        matchCount++;
-      }
-      slotCount += remainders.length;
+  findRanksIn(other) {
+    const ranks = new Int32Array(this.liveCount).fill(-1);
+    for (const stream of this.#idsByStream.keys()) {
+      const [own, others] = [this.#getIds(stream), other.#getIds(stream)];
+      const target = ranks.subarray(own.firstRank);
+      const shift = own.firstSequence - others.firstSequence;
+      matchDistances(own.distances, shift, others.distances, others.firstRank, target);
     }
-    let checksum = 0;
-    for (let rank = 0; rank < liveHashes.length; rank++)
-      checksum = (checksum + (liveHashes[rank] ?? 0)) | 0;
-    if (checksum !== this.checksum || slots.includes(-1)) return null;
-    const hasRemovedRows = matchCount < slotCount;
-    // No slots stand for the ranks themselves.
-    const isIdentity = idColumns.length <= 1 && !hasRemovedRows;
-    return { slots: isIdentity ? new Int32Array(0) : slots, slotCount, hasRemovedRows };
+    return ranks;
   }
 
   /** @param {string} stream */
@@ -185,6 +181,33 @@ export class BlockValues {
       this.#textColumns.set(name, column);
     }
     return column;
+  }
+}
+
+/**
+ * Returns the members of a set of ranks.
+ * @param {Uint8Array} runs
+ * @param {number} maxCount
+ */
+export function listRanks(runs, maxCount) {
+  const ranks = new Uint32Array(maxCount);
+  return ranks.subarray(0, expandRuns(runs, 0, ranks, 0));
+}
+
+/**
+ * For each of `distances` that `others` has after adding `shift`, writes `firstRank` plus that index.
+ * @param {Uint16Array} distances
+ * @param {number} shift
+ * @param {Uint16Array} others
+ * @param {number} firstRank
+ * @param {Int32Array} target
+ */
+function matchDistances(distances, shift, others, firstRank, target) {
+  for (let index = 0, otherIndex = 0; index < distances.length && otherIndex < others.length;) {
+    const difference = (distances[index] ?? 0) + shift - (others[otherIndex] ?? 0);
+    if (difference === 0) target[index] = firstRank + otherIndex;
+    if (difference <= 0) index++;
+    if (difference >= 0) otherIndex++;
   }
 }
 

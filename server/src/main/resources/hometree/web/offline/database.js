@@ -45,20 +45,20 @@ function openDatabase() {
 
 /**
  * Reconnects once, because a browser may close the connection of a hidden page without an event.
- * @param {keyof Stores} name
+ * @param {(keyof Stores)[]} names
  * @param {IDBTransactionMode} mode
  */
-async function beginTransaction(name, mode) {
+async function beginTransaction(names, mode) {
   // A relaxed transaction does not sync large values, yet a later strict one makes its keys durable.
   const options = /** @type {const} */ ({ durability: "strict" });
   const firstConnection = openDatabase();
   try {
     const database = await firstConnection;
     await pageShown;
-    return database.transaction(name, mode, options);
+    return database.transaction(names, mode, options);
   } catch {
     if (connection === firstConnection) connection = null;
-    return (await openDatabase()).transaction(name, mode, options);
+    return (await openDatabase()).transaction(names, mode, options);
   }
 }
 
@@ -70,13 +70,14 @@ export async function listStoreNames() {
 /**
  * Resolves to the result of `action` once its transaction has committed.
  * @template Result
- * @param {keyof Stores} name
+ * @param {keyof Stores | [keyof Stores, ...(keyof Stores)[]]} scope `action` gets the first store
  * @param {IDBTransactionMode} mode
  * @param {(store: IDBObjectStore) => Result} action
  * @returns {Promise<Result>}
  */
-export async function runTransaction(name, mode, action) {
-  const transaction = await beginTransaction(name, mode);
+export async function runTransaction(scope, mode, action) {
+  const [name, ...otherNames] = typeof scope === "string" ? [scope] : scope;
+  const transaction = await beginTransaction([name, ...otherNames], mode);
   openTransactions.add(transaction);
   const result = action(transaction.objectStore(name));
   return new Promise((resolve, reject) => {
@@ -119,7 +120,7 @@ export function writeValue(name, value, key) {
 
 /**
  * @param {keyof Stores} name
- * @param {Iterable<IDBValidKey>} keys
+ * @param {Iterable<IDBValidKey | IDBKeyRange>} keys
  */
 export function deleteValues(name, keys) {
   return runTransaction(name, "readwrite", (store) => [...keys].map((key) => store.delete(key)));

@@ -1,44 +1,64 @@
 // A segment's value `parents`: the runs of rows that have the same parent, and their order by parent.
+/** @import { RowCursor } from "./row-cursor.js" */
 import { decodeText } from "./byte-reader.js";
+import { PAGE_ROWS, borrowKeys } from "./row-cursor.js";
 import { findFirstIndex } from "./sorted-arrays.js";
 import { viewSection } from "./stored-value.js";
 
 /** A packed ID is the index of its stream times this, plus its sequence number. */
 const STREAM_FACTOR = 2 ** 32;
 
-export class ParentRunBuilder {
-  #streams;
-  #parents = /** @type {number[]} */ ([]);
-  #starts = /** @type {number[]} */ ([]);
-  #streamIndex = -1;
-  #sequence = 0;
-
-  /** @param {string[]} streams */
-  constructor(streams) {
-    this.#streams = streams;
+/**
+ * Returns the sections of the value `parents`.
+ * @param {RowCursor} cursor at the first row
+ * @param {number} rowCount
+ */
+export function buildParentRuns({ streams, parent }, rowCount) {
+  const [allParents, starts] = [borrowKeys(rowCount), new Uint32Array(rowCount + 1)];
+  let runCount = 0;
+  for (let index = 0, previous = -1; index < rowCount; index++) {
+    if (index % PAGE_ROWS === 0) parent.previousSequence = 0;
+    parent.readNext();
+    const packedId = parent.streamIndex * STREAM_FACTOR + parent.sequence;
+    if (packedId === previous) continue;
+    allParents[runCount] = previous = packedId;
+    starts[runCount++] = index;
   }
+  starts[runCount] = rowCount;
+  const parents = allParents.subarray(0, runCount);
+  const streamText = new TextEncoder().encode(streams.join());
+  return [streamText, parents, starts.subarray(0, runCount + 1), sortRuns(parents)];
+}
 
-  /**
-   * @param {number} index
-   * @param {number} streamIndex of its parent
-   * @param {number} sequence
-   */
-  addRow(index, streamIndex, sequence) {
-    if (sequence === this.#sequence && streamIndex === this.#streamIndex) return;
-    [this.#streamIndex, this.#sequence] = [streamIndex, sequence];
-    this.#parents.push(streamIndex * STREAM_FACTOR + sequence);
-    this.#starts.push(index);
+/**
+ * Returns the indexes of `parents` in their order. A comparator would take three times as long.
+ * @param {Float64Array} parents
+ */
+function sortRuns(parents) {
+  const sorted = parents.slice().sort();
+  const [runs, usedCounts] = [new Uint32Array(parents.length), new Uint32Array(parents.length)];
+  for (let run = 0; run < parents.length; run++) {
+    const rank = findFirstRank(sorted, parents[run] ?? 0);
+    const usedCount = usedCounts[rank] ?? 0;
+    runs[rank + usedCount] = run;
+    usedCounts[rank] = usedCount + 1;
   }
+  return runs;
+}
 
-  /** @param {number} rowCount */
-  buildSections(rowCount) {
-    const parents = new Float64Array(this.#parents);
-    const runsByParent = new Uint32Array(parents.length)
-      .map((_, run) => run)
-      .sort((left, right) => (parents[left] ?? 0) - (parents[right] ?? 0));
-    const streams = new TextEncoder().encode(this.#streams.join());
-    return [streams, parents, new Uint32Array([...this.#starts, rowCount]), runsByParent];
+/**
+ * As `countBelow`, without a call for each step.
+ * @param {Float64Array} sorted
+ * @param {number} parent
+ */
+function findFirstRank(sorted, parent) {
+  let start = 0;
+  for (let end = sorted.length; start < end;) {
+    const middle = (start + end) >>> 1;
+    if ((sorted[middle] ?? 0) < parent) start = middle + 1;
+    else end = middle;
   }
+  return start;
 }
 
 export class ParentRuns {

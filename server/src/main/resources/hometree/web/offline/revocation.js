@@ -1,7 +1,7 @@
 // Deletes a revoked phone's data. Each pairing has its own path, but all share this origin's data.
 import { buildUrl, listSessionPaths } from "../core/api.js";
 import { deleteValues, listStoreNames, runTransaction } from "./database.js";
-import { deleteManifest } from "./tree-sync.js";
+import { SNAPSHOT_LOCK, deleteManifest } from "./tree-sync.js";
 
 const PROBE_TIMEOUT_MILLIS = 5000;
 const OWN_PATH = new URL(".", location.href).pathname;
@@ -16,6 +16,7 @@ export async function deleteDataIfRevoked() {
   const results = await Promise.all(pairedPaths.map(isRevoked));
   if (results.length === 0 || results.includes(false)) return;
   await deleteManifest();
+  await navigator.locks.request(SNAPSHOT_LOCK, () => null); // Indexes may still be written.
   await deleteValues("state", ["pin-prefixes"]);
   for (const name of await listStoreNames()) {
     if (name !== "outbox" && name !== "state")

@@ -1,15 +1,13 @@
 // A segment is an immutable list of rows in ascending order of ID. Its values `numbers` and `names`
-// are the device's columns, with the offset of each page. `ids`, `parents`, `hash`, `name0` and
-// `trigrams` are derived from them, for the scans that would otherwise decode everything.
+// are the device's columns, with the offset of each page. A sync decodes only the value `parents`.
 /** @import { NameKeys } from "./name-keys.js" */
+import { BLOCK_LENGTH } from "./block-values.js";
 import { ByteReader } from "./byte-reader.js";
 import { NAME_COLUMN_COUNT, NameCursor } from "./name-cursor.js";
-import { hashString } from "./name-keys.js";
 import { addTrigrams, createTrigramFilters } from "./name-trigrams.js";
-import { ParentRunBuilder } from "./parent-runs.js";
+import { buildParentRuns } from "./parent-runs.js";
 import { NUMBER_COLUMN_COUNT, PAGE_ROWS, RowCursor, borrowKeys } from "./row-cursor.js";
-import { BLOCK_LENGTH, SegmentIdBuilder } from "./segment-ids.js";
-import { mixHash, packSections, viewSection } from "./stored-value.js";
+import { packSections, viewSection } from "./stored-value.js";
 
 /** The first section of `numbers` and of `names` that is a column. */
 const FIRST_COLUMN = 2;
@@ -21,31 +19,45 @@ const constantColumns = [];
 /**
  * Returns the values to store, by name, of the segment that `reader` has next.
  * @param {ByteReader} reader
- * @param {NameKeys} nameKeys
- * @returns {DecodedSegment}
+ * @param {number} rowCount
  */
-export function decodeSegment(reader, nameKeys) {
-  const rowCount = reader.readVarint();
-  if (rowCount === 0) return { rowCount, values: new Map() };
+export function splitSegment(reader, rowCount) {
   const dictionariesStart = reader.offset;
   const [streams, kinds] = [reader.readStrings(), reader.readStrings()];
   const dictionaries = reader.bytes.subarray(dictionariesStart, reader.offset);
+  const [numberOffsets, nameOffsets] = readPageOffsets(reader.readBytes(), rowCount);
   const lengths = Array.from({ length: reader.readVarint() }, () => reader.readVarint());
   const numbers = lengths.map((length) => reader.readBytes(length));
   const names = numbers.splice(NUMBER_COLUMN_COUNT);
-  const rows = scanNumbers(new RowCursor(streams, kinds, numbers), rowCount);
-  const keys = scanNames(new NameCursor(names), rowCount, nameKeys);
-  const sectionsByName = {
-    numbers: [dictionaries, rows.pageOffsets, ...numbers.map(shortenConstantColumn)],
-    names: [new Uint8Array(0), keys.pageOffsets, ...names],
-    ids: rows.ids.buildSections(),
-    parents: rows.parents.buildSections(rowCount),
-    hash: [keys.hashes],
-    name0: encodeRuns(keys.firstWords),
-    trigrams: [keys.trigrams],
+  const cursor = new RowCursor(streams, kinds, numbers.map(expandConstantColumn));
+  return new Map([
+    ["numbers", packSections([dictionaries, numberOffsets, ...numbers])],
+    ["names", packSections([new Uint8Array(0), nameOffsets, ...names])],
+    ["parents", packSections(buildParentRuns(cursor, rowCount))],
+  ]);
+}
+
+/**
+ * Returns the offsets in the columns of `numbers`, and in those of `names`, page by page.
+ * @param {Uint8Array} pageLengths
+ * @param {number} rowCount
+ * @returns {[Uint32Array, Uint32Array]}
+ */
+function readPageOffsets(pageLengths, rowCount) {
+  const reader = new ByteReader(pageLengths);
+  const pageCount = Math.ceil(rowCount / PAGE_ROWS);
+  const numberOffsets = new Uint32Array(pageCount * NUMBER_COLUMN_COUNT);
+  const nameOffsets = new Uint32Array(pageCount * NAME_COLUMN_COUNT);
+  /** @type {(offsets: Uint32Array, count: number, page: number) => void} */
+  const addLengths = (offsets, count, page) => {
+    for (let index = page * count; index < (page + 1) * count; index++)
+      offsets[index] = (offsets[index - count] ?? 0) + reader.readVarint();
   };
-  const entries = Object.entries(sectionsByName);
-  return { rowCount, values: new Map(entries.map(([name, each]) => [name, packSections(each)])) };
+  for (let page = 1; page < pageCount; page++) {
+    addLengths(numberOffsets, NUMBER_COLUMN_COUNT, page);
+    addLengths(nameOffsets, NAME_COLUMN_COUNT, page);
+  }
+  return [numberOffsets, nameOffsets];
 }
 
 /** @param {StoredValue} value `numbers` */
@@ -99,13 +111,6 @@ function viewColumns(value, count) {
  * A column whose bytes are all equal is stored as one of them.
  * @param {Uint8Array} column
  */
-function shortenConstantColumn(column) {
-  let length = 1;
-  while (length < column.length && column[length] === column[0]) length++;
-  return length === column.length && length <= BLOCK_LENGTH ? column.subarray(0, 1) : column;
-}
-
-/** @param {Uint8Array} column */
 function expandConstantColumn(column) {
   const [byte = 0] = column;
   if (column.length !== 1) return column;
@@ -144,47 +149,21 @@ export function readFirstWords(value, rowCount) {
 }
 
 /**
- * @param {RowCursor} cursor
- * @param {number} rowCount
- */
-function scanNumbers(cursor, rowCount) {
-  const { streams, id, parent, revision } = cursor;
-  const streamHashes = Int32Array.from(streams, (stream) => parseInt(stream.slice(8), 16));
-  const kindHashes = Int32Array.from(cursor.kinds, hashString);
-  const ids = new SegmentIdBuilder(streams, rowCount);
-  const parents = new ParentRunBuilder(streams);
-  const pageOffsets = [];
-  for (let index = 0; index < rowCount; index++) {
-    if (index % PAGE_ROWS === 0) {
-      pageOffsets.push(...cursor.columns.map(({ offset }) => offset));
-      cursor.startPage();
-    }
-    cursor.readNext();
-    // As the device's `SegmentEncoder.computeChecksum`.
-    let hash = mixHash(mixHash(0, streamHashes[revision.streamIndex] ?? 0), revision.sequence);
-    hash = mixHash(hash, (cursor.seconds + cursor.takenOffset) | 0);
-    ids.addId(id.streamIndex, id.sequence, mixHash(hash, kindHashes[cursor.kindIndex] ?? 0));
-    parents.addRow(index, parent.streamIndex, parent.sequence);
-  }
-  return { ids, parents, pageOffsets: new Uint32Array(pageOffsets) };
-}
-
-/**
- * @param {NameCursor} cursor
+ * Returns the sections of the indexes `hash`, `name0` and `trigrams`.
+ * @param {StoredValue} value `names`
  * @param {number} rowCount
  * @param {NameKeys} nameKeys
  */
-function scanNames(cursor, rowCount, nameKeys) {
+export function deriveNameIndexes(value, rowCount, nameKeys) {
+  const cursor = openNames(value);
   const [hashes, firstWords] = [new Float64Array(rowCount), new Float64Array(rowCount)];
   const trigrams = createTrigramFilters(rowCount);
-  const pageOffsets = [];
   for (let index = 0; index < rowCount; index++) {
-    if (index % PAGE_ROWS === 0) pageOffsets.push(...cursor.columns.map(({ offset }) => offset));
     cursor.readNext();
     nameKeys.loadName(cursor);
     hashes[index] = nameKeys.computeHash();
     firstWords[index] = nameKeys.computeWord(0);
     addTrigrams(trigrams, index, nameKeys.searchForm, nameKeys.searchLength);
   }
-  return { hashes, firstWords, trigrams, pageOffsets: new Uint32Array(pageOffsets) };
+  return [[hashes], encodeRuns(firstWords), [trigrams]];
 }

@@ -1,6 +1,6 @@
 // Reads one block, or one bucket of annotations: its values, and its live entries, each from the
 // segment that has its newest version.
-/** @import { ValueCache } from "./value-cache.js" */
+/** @import { IndexedValues } from "./segment-indexes.js" */
 import { BlockValues } from "./block-values.js";
 import { openNames, openNumbers, readFirstWords, seekRows } from "./row-segment.js";
 import { viewSection } from "./stored-value.js";
@@ -15,6 +15,22 @@ const FILTER_WORDS = 2 ** (32 - FILTER_SHIFT) / 32;
  */
 export function selectSlotType(slotCount) {
   return slotCount <= MAX_SHORT_SLOTS ? Uint16Array : Uint32Array;
+}
+
+/**
+ * Returns the slot of each rank; none if they are equal.
+ * @param {InventoryPart} part
+ * @param {StoredValue} value of `part`
+ */
+export function viewSlots({ segments = [] }, value) {
+  /** @type {ArrayType<Uint16Array | Uint32Array>} */
+  const slotType = selectSlotType(countSlots(segments));
+  return viewSection(value, 1, slotType);
+}
+
+/** @param {StoredSegment[]} segments */
+export function countSlots(segments) {
+  return segments.reduce((sum, { rowCount }) => sum + rowCount, 0);
 }
 
 /**
@@ -54,19 +70,18 @@ export class StoredBlock {
   firstSlots = [0];
 
   /**
-   * @param {ValueCache} cache
+   * @param {IndexedValues} cache
    * @param {InventoryPart} part
    * @param {StoredValue} value of `part`
    */
-  constructor(cache, { segments = [] }, value) {
+  constructor(cache, part, value) {
+    const { segments = [] } = part;
     this.#cache = cache;
     this.segments = segments;
     let slotCount = 0;
     for (const { rowCount } of segments) this.firstSlots.push((slotCount += rowCount));
     this.values = new BlockValues(viewSection(value, 0, Uint8Array));
-    /** @type {ArrayType<Uint16Array | Uint32Array>} */
-    const slotType = selectSlotType(slotCount);
-    this.#slots = viewSection(value, 1, slotType);
+    this.#slots = viewSlots(part, value);
   }
 
   /**

@@ -1,14 +1,16 @@
 // Reads the rows and derived values of one stored snapshot. A row is the number of a live disk entry
 // in this snapshot: the ranks of its blocks, one block after another.
+/** @import { NameKeys } from "./name-keys.js" */
 /** @import { ValueCache } from "./value-cache.js" */
 import { mapConcurrently } from "../core/tasks.js";
 import { AnnotationReader } from "./annotation-segment.js";
+import { BLOCK_LENGTH } from "./block-values.js";
 import { Hierarchy } from "./hierarchy.js";
 import { memoizeResult } from "./memoize.js";
-import { NameKeys, loadNameKeys } from "./name-keys.js";
+import { loadNameKeys } from "./name-keys.js";
 import { splitId } from "./name-suffix.js";
 import { ParentRuns } from "./parent-runs.js";
-import { BLOCK_LENGTH } from "./segment-ids.js";
+import { IndexedValues } from "./segment-indexes.js";
 import { countBelow, createRowSet, findFirstIndex } from "./sorted-arrays.js";
 import { StoredBlock } from "./stored-block.js";
 
@@ -23,7 +25,6 @@ export class StoredTree {
   /** @type {BlockRange[]} */
   ranges = [];
   outline = /** @type {Outline} */ ({});
-  nameKeys = new NameKeys({});
   /** @type {Map<string, BlockRange>} */
   #rangesByKey = new Map();
   /** @type {Map<string, InventoryPart[]>} by the key of their block and by remainder */
@@ -41,7 +42,8 @@ export class StoredTree {
    * @param {StoredTree | null} [previous] lends what it has decoded
    */
   static async open(cache, { parts }, previous) {
-    const tree = new StoredTree(cache);
+    const { folding, outline } = /** @type {Record<"folding" | "outline", StoredPart>} */ (parts);
+    const tree = new StoredTree(cache, await loadNameKeys(cache, folding));
     for (const [key, part] of Object.entries(parts)) {
       tree.#addPart(key, part);
       const decoded = previous && previous.#decodedParts.get(part.id);
@@ -51,17 +53,17 @@ export class StoredTree {
         if (parents) tree.#decodedParents.set(id, parents);
       }
     }
-    const { folding, outline } = /** @type {Record<"folding" | "outline", StoredPart>} */ (parts);
-    [tree.nameKeys, tree.outline] = await Promise.all([
-      loadNameKeys(cache, folding),
-      tree.#decodePart(outline, () => cache.readJson(outline)),
-    ]);
+    tree.outline = await tree.#decodePart(outline, () => cache.readJson(outline));
     return tree;
   }
 
-  /** @param {ValueCache} cache */
-  constructor(cache) {
-    this.cache = cache;
+  /**
+   * @param {ValueCache} cache
+   * @param {NameKeys} nameKeys
+   */
+  constructor(cache, nameKeys) {
+    this.cache = new IndexedValues(cache, nameKeys);
+    this.nameKeys = nameKeys;
   }
 
   /**

@@ -3,7 +3,7 @@ const ALIGNMENT = 8;
 const HASH_MULTIPLIER = 0x9e3779b1;
 
 /**
- * As `SegmentEncoder.mixHash` on the device.
+ * As `BlockEncoder.mixHash` on the device.
  * @param {number} hash
  * @param {number} value
  */

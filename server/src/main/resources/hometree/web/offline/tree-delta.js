@@ -2,22 +2,22 @@
 // parts, and is written with them, so an interrupted sync resumes. It is the device's tree only when a
 // whole response has been applied.
 /** @import { ValueCache } from "./value-cache.js" */
-import { decodeAnnotationSegment } from "./annotation-segment.js";
-import { BlockValues } from "./block-values.js";
+import { splitAnnotationSegment } from "./annotation-segment.js";
+import { BlockValues, listRanks } from "./block-values.js";
 import { ByteReader, decodeText } from "./byte-reader.js";
-import { loadNameKeys } from "./name-keys.js";
-import { decodeSegment } from "./row-segment.js";
-import { selectSlotType } from "./stored-block.js";
-import { packSections } from "./stored-value.js";
+import { splitSegment } from "./row-segment.js";
+import { mergeSlots } from "./slot-merge.js";
+import { countSlots } from "./stored-block.js";
+import { mixHash, packSections } from "./stored-value.js";
 
 /** That of the device's `DeltaWriter`, and of the stored values. */
-export const FORMAT = 4;
+export const FORMAT = 5;
 const LENGTH_BYTES = 4;
-const MAX_UNSTORED_BYTES = 8 << 20;
+const MAX_UNSTORED_BYTES = 4 << 20;
 const MAX_UNSTORED_MILLIS = 1500;
 /** A shorter last segment is fetched again with the next change, which merges the two. */
 const MIN_RETAINED_ROWS = 256;
-/** Blocks change together, so different limits keep one sync from merging all of them. */
+/** Blocks change together, so limits by key keep one sync from merging all of them. */
 const [MIN_SEGMENT_LIMIT, SEGMENT_LIMIT_SPREAD] = [6, 10];
 /** The last response needs nothing that is stored, unless a second change of the pairing precedes it. */
 const MAX_REQUEST_COUNT = 3;
@@ -28,7 +28,8 @@ export function listStoredParts(inventory) {
 }
 
 /**
- * Stores what `inventory` lacks of one snapshot, updates it, and resolves to that snapshot's header.
+ * Stores what `inventory` lacks of one snapshot, and updates it. Resolves to that snapshot's header,
+ * and to the last values, which the caller must store together with `inventory`.
  * @param {ValueCache} cache
  * @param {Inventory} inventory
  * @param {(request: object) => Promise<ReadableStream<Uint8Array>>} sendRequest
@@ -37,8 +38,8 @@ export function listStoredParts(inventory) {
 export async function fetchDelta(cache, inventory, sendRequest, progress) {
   for (let requestCount = 0; requestCount < MAX_REQUEST_COUNT; requestCount++) {
     const delta = new StagedDelta(cache, inventory, requestCount === 0);
-    const header = await delta.applyResponse(await sendRequest(delta.createRequest()), progress);
-    if (header) return header;
+    const result = await delta.applyResponse(await sendRequest(delta.createRequest()), progress);
+    if (result) return result;
   }
   throw new Error("The device's list of files does not match its checksums.");
 }
@@ -64,7 +65,7 @@ class StagedDelta {
     this.#cache = cache;
     this.#inventory = inventory;
     for (const [key, part] of Object.entries(retainsRows ? inventory.parts : {}))
-      this.#baseSegments.set(key, selectBaseSegments(part));
+      this.#baseSegments.set(key, selectBaseSegments(key, part));
   }
 
   createRequest() {
@@ -86,7 +87,7 @@ class StagedDelta {
    */
   async applyResponse(body, progress) {
     let header = /** @type {DeltaHeader | null} */ (null);
-    let [frameCount, hasTrailer] = [0, false];
+    let [frameCount, hasTrailer, isFinished] = [0, false, false];
     try {
       for await (const reader of iterateFrames(body)) {
         const [key, digest] = [reader.readString(), reader.readString()];
@@ -105,11 +106,13 @@ class StagedDelta {
       if (!header || !hasTrailer) throw new Error("The device's list of files has ended early.");
       // An entry that has left a limited phone's folders must not stay in a segment.
       if (header.scoped) this.#discardParts((part) => part.hasRemovedRows);
+      isFinished = this.#isComplete;
     } finally {
-      if (header) await this.#startWrite();
+      if (header && !isFinished) await this.#startWrite();
       await this.#lastWrite.completion;
     }
-    return this.#isComplete ? header : null;
+    this.#deleteUnusedVectors();
+    return isFinished ? { header, values: this.#unstoredValues } : null;
   }
 
   /** @param {DeltaHeader} header */
@@ -117,8 +120,7 @@ class StagedDelta {
     if (header.format !== FORMAT)
       throw new Error("The device has another version of this page. Close it and open it again.");
     // These reads share a transaction, and overlap with the download.
-    for (const segment of header.expected_keys.flatMap((key) => this.#baseSegments.get(key) ?? []))
-      this.#cache.loadValue(segment, "ids").catch(() => null); // The frame's own read reports it.
+    for (const key of header.expected_keys) this.#loadPrevious(key).catch(() => null); // The frame's own read reports it.
     this.#lastWrite.millis = performance.now();
     return header;
   }
@@ -134,8 +136,8 @@ class StagedDelta {
    * @param {Uint8Array} bytes
    */
   #applyPart(key, digest, bytes) {
-    // The keys of the stored names depend on the table.
-    if (key === "folding") this.#discardParts((part) => part.segments);
+    // The segments' columns depend on the context, and their indexes on the folding table.
+    if (key === "context" || key === "folding") this.#discardParts((part) => part.segments);
     this.#inventory.parts[key] = {
       ...this.#stagePart(new Map([["bytes", packSections([bytes])]])),
       digest,
@@ -150,27 +152,27 @@ class StagedDelta {
    */
   async #applyBlock(key, digest, reader, header) {
     const { parts, vectors } = this.#inventory;
-    if (!parts.folding) throw new Error("The device has sent names before their folding table.");
-    const segments = [...(this.#baseSegments.get(key) ?? [])];
-    const storedIds = Promise.all(segments.map((segment) => this.#cache.loadValue(segment, "ids")));
     const bytes = reader.readBytes();
-    const { rowCount, values } = key.startsWith("block:")
-      ? decodeSegment(reader, await loadNameKeys(this.#cache, parts.folding))
-      : decodeAnnotationSegment(reader);
-    const idColumns = await storedIds;
-    if (rowCount > 0) idColumns.push(/** @type {StoredValue} */ (values.get("ids")));
     const block = new BlockValues(bytes);
-    const match = block.matchSegments(idColumns);
-    if (!match) {
-      // A row has become visible, or has changed, without a new revision.
+    const ranks = listRanks(reader.readBytes(), block.liveCount);
+    const rowCount = ranks.length;
+    const previous = rowCount < block.liveCount ? await this.#loadPrevious(key) : null;
+    const segments = previous ? [...(this.#baseSegments.get(key) ?? [])] : [];
+    const { values, hashes } = key.startsWith("block:")
+      ? { values: rowCount > 0 ? splitSegment(reader, rowCount) : [], hashes: undefined }
+      : splitAnnotationSegment(reader, block, ranks);
+    const merged = mergeSlots(block, { ranks, hashes }, previous, countSlots(segments));
+    if (!merged) {
       delete parts[key];
       this.#isComplete = false;
       return;
     }
-    const slots = new (selectSlotType(match.slotCount))(match.slots);
     // The block's values are stored with its new segment, which may outlive them.
     const part = this.#stagePart(
-      new Map([["bytes", packSections([bytes, slots])], ...(rowCount > 0 ? values : [])]),
+      new Map([
+        ["bytes", packSections([bytes, ...merged.sections])],
+        ...(rowCount > 0 ? values : []),
+      ]),
     );
     if (rowCount > 0) {
       vectors[this.#vectorId] = header.vector;
@@ -181,8 +183,18 @@ class StagedDelta {
       digest,
       segments,
       liveCount: block.liveCount,
-      hasRemovedRows: match.hasRemovedRows || undefined,
+      hasRemovedRows: merged.hasRemovedRows || undefined,
     };
+  }
+
+  /**
+   * Resolves to null unless the part `key` retains a segment.
+   * @param {string} key
+   */
+  async #loadPrevious(key) {
+    const part = this.#inventory.parts[key];
+    if (!part || !this.#baseSegments.get(key)?.length) return null;
+    return { part, value: await this.#cache.loadValue(part) };
   }
 
   /** @param {(part: InventoryPart) => unknown} isDiscarded */
@@ -209,28 +221,36 @@ class StagedDelta {
   /** Waits for the previous write, so that decoding overlaps with only one. */
   async #startWrite() {
     await this.#lastWrite.completion;
-    const { parts, vectors } = this.#inventory;
-    const segments = Object.values(parts).flatMap((part) => part.segments ?? []);
-    const usedIds = new Set(segments.map(({ vectorId }) => vectorId));
-    Object.keys(vectors).forEach((id) => usedIds.has(id) || delete vectors[id]);
+    this.#deleteUnusedVectors();
     const completion = this.#cache.store.writeValues(this.#unstoredValues, this.#inventory);
     completion.catch(() => null); // The next wait reports it.
     this.#lastWrite = { millis: performance.now(), completion };
     this.#unstoredValues = new Map();
     this.#unstoredBytes = 0;
   }
+
+  #deleteUnusedVectors() {
+    const { parts, vectors } = this.#inventory;
+    const segments = Object.values(parts).flatMap((part) => part.segments ?? []);
+    const usedIds = new Set(segments.map(({ vectorId }) => vectorId));
+    Object.keys(vectors).forEach((id) => usedIds.has(id) || delete vectors[id]);
+  }
 }
 
 /**
  * Returns the first segments of a block. The device merges the others, by sending their rows again.
+ * @param {string} key
  * @param {InventoryPart} part
  */
-function selectBaseSegments({ segments = [], liveCount = 0 }) {
-  if (segments.reduce((sum, { rowCount }) => sum + rowCount, 0) > 2 * liveCount) return [];
+function selectBaseSegments(key, { segments = [], liveCount = 0 }) {
+  if (countSlots(segments) > 2 * liveCount) return [];
   const retained = segments.filter(
     ({ rowCount }, index) => index === 0 || rowCount >= MIN_RETAINED_ROWS,
   );
-  const limit = MIN_SEGMENT_LIMIT + ((segments[0]?.id.charCodeAt(0) ?? 0) % SEGMENT_LIMIT_SPREAD);
+  if (retained.length < MIN_SEGMENT_LIMIT) return retained;
+  // All phones have the same limit for a block, so they share its frames.
+  const hash = new TextEncoder().encode(key).reduce(mixHash, 0);
+  const limit = MIN_SEGMENT_LIMIT + ((hash >>> 0) % SEGMENT_LIMIT_SPREAD);
   return retained.length < limit ? retained : retained.slice(0, 1);
 }
 

@@ -9,12 +9,12 @@ export const SYNC_LOCK = "sync";
 export const syncProgress = { storedCount: 0, totalCount: 0 };
 
 /**
- * Stores what `inventory` lacks, and resolves to a manifest that the caller may publish.
+ * Stores what `inventory` lacks, except for the last values, and resolves to those and to a manifest.
  * @param {Inventory} inventory
  * @param {QueuedEdit[]} deliveredEdits
  * @param {string | null} token that of the stored tree, which the device must cover
  * @param {(body: string) => Promise<Response>} sendRequest to `offline/delta`
- * @returns {Promise<Manifest>}
+ * @returns {Promise<{manifest: Manifest, values: Map<string, StoredValue>}>}
  */
 export async function downloadSnapshot(inventory, deliveredEdits, token, sendRequest) {
   const syncMillis = Date.now();
@@ -27,12 +27,12 @@ export async function downloadSnapshot(inventory, deliveredEdits, token, sendReq
     coveringToken = response.headers.get("Hometree-Session");
     return /** @type {ReadableStream<Uint8Array>} */ (response.body);
   };
-  const header = await fetchDelta(valueCache, inventory, openStream, syncProgress);
+  const { header, values } = await fetchDelta(valueCache, inventory, openStream, syncProgress);
   const listHeld = createReceiptFilter(header.held);
   const includedSequences = deliveredEdits
     .filter((edit) => !edit.receipts || listHeld(edit).length > 0)
     .map((edit) => edit.sequence);
-  return {
+  const manifest = {
     ...inventory,
     sessionToken: header.session_token,
     coveringToken,
@@ -42,4 +42,5 @@ export async function downloadSnapshot(inventory, deliveredEdits, token, sendReq
     isReadOnly: header.read_only,
     isScoped: header.scoped,
   };
+  return { manifest, values };
 }

@@ -1,17 +1,21 @@
 // Keeps the tree in IndexedDB. The object store "chunks" has the values of all parts and the inventory
-// of the running sync; the manifest in "state" is the inventory of the last complete one.
+// of an unfinished sync; the manifest in "state" is the inventory of the last complete one.
 import { deleteValues, readKeys, readValues, runTransaction } from "./database.js";
 import { FORMAT, listStoredParts } from "./tree-delta.js";
-import { ValueCache } from "./value-cache.js";
+import { ValueCache, isIndexKey } from "./value-cache.js";
 import {
   compactPacks,
   deleteValue,
+  findPackedValue,
+  loadPackedKeys,
   readPacks,
   readStoredValue,
   writeValues,
 } from "./value-packs.js";
 
 export const MANIFEST_KEY = "tree";
+/** Changes with the manifest, and is cheaper to read. */
+export const SYNC_TIME_KEY = "sync-millis";
 const INVENTORY_KEY = "inventory";
 /** Present from a check of the inventory until a read finds damage. */
 const VERIFIED_KEY = "verified";
@@ -22,6 +26,7 @@ const MAX_UNUSED_FRACTION = 0.5;
 /** @type {TreeStore} */
 const store = {
   readValue: readStoredValue,
+  findIndex: findPackedValue,
   async writeValues(values, inventory) {
     const text = JSON.stringify(inventory);
     await writeValues(values, (chunks) => chunks.put(text, INVENTORY_KEY));
@@ -41,11 +46,30 @@ export async function isStoreVerified() {
   return (await readValues("chunks", VERIFIED_KEY)).length > 0;
 }
 
-/** @returns {Promise<Inventory>} */
-export async function readInventory() {
+/**
+ * Resolves to the inventory of an unfinished sync, or else to a copy of that of `manifest`.
+ * @param {Manifest | null} manifest
+ * @returns {Promise<Inventory>}
+ */
+export async function readInventory(manifest) {
   const [text] = await readValues("chunks", INVENTORY_KEY).catch(ignoreLostValue);
   const inventory = parseStoredJson(text);
-  return inventory?.format === FORMAT ? inventory : { format: FORMAT, vectors: {}, parts: {} };
+  if (inventory?.format === FORMAT) return inventory;
+  return { format: FORMAT, vectors: { ...manifest?.vectors }, parts: { ...manifest?.parts } };
+}
+
+/**
+ * Replaces the manifest, in the transaction that stores its last `values`.
+ * @param {Manifest} manifest
+ * @param {Map<string, StoredValue>} values
+ */
+export function publishManifest(manifest, values) {
+  return writeValues(values, (chunks) => {
+    const state = chunks.transaction.objectStore("state");
+    chunks.delete(INVENTORY_KEY);
+    state.put(JSON.stringify(manifest), MANIFEST_KEY);
+    state.put(manifest.syncMillis, SYNC_TIME_KEY);
+  });
 }
 
 /**
@@ -65,8 +89,10 @@ export async function readManifest(key = MANIFEST_KEY) {
  */
 export async function verifyInventory(inventory, retained) {
   // The deletions come first, because a full store refuses any other write.
-  if (retained)
-    await deleteUnusedParts([...countValues(await readKeys("chunks")).keys()], ...retained);
+  if (retained) {
+    const keys = [...(await readKeys("chunks")), ...(await loadPackedKeys()).keys()];
+    await deleteUnusedParts(keys.filter(isValueKey).map(getPartId), retained);
+  }
   // Damage that a read finds from now on removes the key again.
   await runTransaction("chunks", "readwrite", (chunks) => chunks.put("", VERIFIED_KEY));
   const packedKeys = (await readPacks()).flatMap(({ ranges }) => Object.keys(ranges));
@@ -86,27 +112,37 @@ function countValues(keys) {
   /** @type {Map<string, number>} */
   const countsById = new Map();
   for (const key of keys) {
-    const [id = ""] = key.split(" ", 1);
-    if (id !== INVENTORY_KEY && id !== VERIFIED_KEY)
-      countsById.set(id, (countsById.get(id) ?? 0) + 1);
+    if (isValueKey(key) && !isIndexKey(key))
+      countsById.set(getPartId(key), (countsById.get(getPartId(key)) ?? 0) + 1);
   }
   return countsById;
 }
 
+/** @param {string} key */
+function isValueKey(key) {
+  return key !== INVENTORY_KEY && key !== VERIFIED_KEY;
+}
+
+/** @param {string} key of a value */
+function getPartId(key) {
+  return key.split(" ", 1)[0] ?? "";
+}
+
 /**
- * Deletes the values of those of the parts `ids`, and of the packs, that none of `inventories` has.
+ * Deletes the values of those of the parts `ids` that none of `inventories` has.
  * @param {string[]} ids
  * @param {Inventory[]} inventories
  */
-export async function deleteUnusedParts(ids, ...inventories) {
+export async function deleteUnusedParts(ids, inventories) {
   const usedIds = new Set(inventories.flatMap(listStoredParts).map(({ id }) => id));
   const unusedIds = new Set(ids.filter((id) => !usedIds.has(id)));
-  const isUsed = (/** @type {string} */ key) => usedIds.has(key.slice(0, key.indexOf(" ")));
-  const keys = unusedIds.size > 0 ? [...(await readKeys("chunks"))] : [];
-  const unusedKeys = keys.filter((key) => unusedIds.has(key.slice(0, key.indexOf(" "))));
-  if (unusedKeys.length > 0) await deleteValues("chunks", unusedKeys);
+  // A key is an ID, a space and a name. "!" follows the space.
+  const ranges = Array.from(unusedIds, (id) => IDBKeyRange.bound(id, `${id}!`, false, true));
+  if (ranges.length > 0) await deleteValues("chunks", ranges);
   const isScoped = inventories.some((inventory) => "isScoped" in inventory && inventory.isScoped);
-  await compactPacks(isUsed, isScoped ? 0 : MAX_UNUSED_FRACTION);
+  const packedKeys = [...(await loadPackedKeys()).keys()];
+  if (isScoped || packedKeys.some((key) => unusedIds.has(getPartId(key))))
+    await compactPacks((key) => usedIds.has(getPartId(key)), isScoped ? 0 : MAX_UNUSED_FRACTION);
 }
 
 /** @param {unknown} error */

@@ -3,17 +3,20 @@
 import { SESSION_HEADER, clearSessionToken, hasErrorCode, sendToDevice } from "../core/api.js";
 import { notifyChange } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
-import { deleteValues, isStorageFull, readValues, runTransaction } from "./database.js";
+import { deleteValues, isStorageFull, readValues } from "./database.js";
 import { startDownload } from "./download.js";
 import { listDeliveredEdits, listReleasableEdits, releaseEdits } from "./outbox.js";
 import { listStoredParts } from "./tree-delta.js";
 import { SYNC_LOCK, downloadSnapshot } from "./tree-download.js";
 import {
   MANIFEST_KEY,
+  SYNC_TIME_KEY,
   deleteUnusedParts,
   isStoreVerified,
+  publishManifest,
   readInventory,
   readManifest,
+  valueCache,
   verifyInventory,
 } from "./tree-store.js";
 import { LISTINGS_MANIFEST_KEY } from "./tree-upgrade.js";
@@ -43,7 +46,7 @@ let hasSynced = false;
 
 /** Resolves to null until a sync has completed. Another tab may have replaced the manifest. */
 export async function loadManifest() {
-  const [syncMillis] = await readValues("state", "sync-millis");
+  const [syncMillis] = await readValues("state", SYNC_TIME_KEY);
   if (!cached || cached.syncMillis !== syncMillis) {
     const manifest = readManifest();
     cached = { syncMillis, manifest };
@@ -61,7 +64,7 @@ export async function peekManifest() {
 }
 
 export async function deleteManifest() {
-  await deleteValues("state", [MANIFEST_KEY, LISTINGS_MANIFEST_KEY, "sync-millis"]);
+  await deleteValues("state", [MANIFEST_KEY, LISTINGS_MANIFEST_KEY, SYNC_TIME_KEY]);
   cached = null;
 }
 
@@ -82,7 +85,8 @@ export async function syncTree() {
       }
       await deleteManifest();
       // The page shows newer states during the long first download, so a short second one follows.
-      await stageSnapshot(null);
+      const { inventory, values } = await stageSnapshot(null);
+      await valueCache.store.writeValues(values, inventory);
       await navigator.locks.request(FIRST_SYNC_LOCK, () => replaceSnapshot(null));
     } catch (error) {
       notifyChange(); // Reports are live, and the listings may be so from now on.
@@ -157,11 +161,8 @@ export async function releaseSecuredEdits() {
 
 /** @param {Manifest | null} previous */
 async function replaceSnapshot(previous) {
-  const { manifest, oldPartIds } = await stageSnapshot(previous);
-  await runTransaction("state", "readwrite", (store) => {
-    store.put(JSON.stringify(manifest), MANIFEST_KEY);
-    store.put(manifest.syncMillis, "sync-millis");
-  });
+  const { manifest, values, oldPartIds } = await stageSnapshot(previous);
+  await publishManifest(manifest, values);
   cached = { syncMillis: manifest.syncMillis, manifest: Promise.resolve(manifest) };
   notifyChange();
   hasSynced = true;
@@ -177,10 +178,11 @@ async function replaceSnapshot(previous) {
 const deleteReplacedParts = coalesceCalls(async () => {
   await sleep(DELETION_DELAY_MILLIS);
   await navigator.locks.request(SYNC_LOCK, async () => {
-    const [inventory, manifest] = await Promise.all([readInventory(), loadManifest()]);
+    const manifest = await loadManifest();
+    const inventory = await readInventory(manifest);
     const inventories = manifest ? [inventory, manifest] : [inventory];
     await navigator.locks.request(SNAPSHOT_LOCK, () =>
-      deleteUnusedParts([...replacedPartIds], ...inventories),
+      deleteUnusedParts([...replacedPartIds], inventories),
     );
     replacedPartIds.clear();
   });
@@ -192,7 +194,7 @@ const deleteReplacedParts = coalesceCalls(async () => {
  */
 async function stageSnapshot(previous) {
   const [inventory, isVerified, deliveredEdits] = await Promise.all([
-    readInventory(),
+    readInventory(previous),
     isStoreVerified(),
     listDeliveredEdits(),
   ]);
@@ -205,12 +207,12 @@ async function stageSnapshot(previous) {
   const oldPartIds = inventories.flatMap(listStoredParts).map(({ id }) => id);
   // A device that is busy needs longer, and keeps what it has computed for an aborted request.
   const maxIdleMillis = Math.min(MAX_IDLE_MILLIS, MIN_IDLE_MILLIS * 2 ** failureCount++);
-  const manifest = await downloadSnapshot(
+  const { manifest, values } = await downloadSnapshot(
     inventory,
     deliveredEdits,
     previous?.coveringToken ?? null,
     (body) => startDownload("offline/delta", { body }, maxIdleMillis),
   );
   failureCount = 0;
-  return { manifest, oldPartIds };
+  return { inventory, manifest, values, oldPartIds };
 }

@@ -1,8 +1,8 @@
 // Earlier releases stored rendered listings, which this one cannot read. Its service worker therefore
 // downloads the rows while it installs, and the old page keeps working until they are all stored.
-import { isStorageFull, writeValue } from "./database.js";
+import { isStorageFull } from "./database.js";
 import { SYNC_LOCK, downloadSnapshot } from "./tree-download.js";
-import { MANIFEST_KEY, readInventory, readManifest, verifyInventory } from "./tree-store.js";
+import { publishManifest, readInventory, readManifest, verifyInventory } from "./tree-store.js";
 
 export const LISTINGS_MANIFEST_KEY = "manifest";
 
@@ -18,11 +18,16 @@ export async function upgradeStoredTree() {
       return response;
     };
     try {
-      const inventory = await readInventory();
+      const inventory = await readInventory(null);
       await verifyInventory(inventory);
       // Without the page's session token, no delivered edit is known to be included.
-      const manifest = await downloadSnapshot(inventory, [], old.coveringToken, sendRequest);
-      await writeValue("state", JSON.stringify(manifest), MANIFEST_KEY);
+      const { manifest, values } = await downloadSnapshot(
+        inventory,
+        [],
+        old.coveringToken,
+        sendRequest,
+      );
+      await publishManifest(manifest, values);
     } catch (error) {
       // Only the new page can make room, by deleting the listings.
       if (!isStorageFull(error)) throw error;

@@ -4,8 +4,24 @@ import { decodeText } from "./byte-reader.js";
 import { isIntact, packSections, sealValue, viewSection } from "./stored-value.js";
 
 const MAX_CACHED_BYTES = 72 << 20;
-const MAX_BUNDLE_BYTES = 128 << 10;
+const MAX_BUNDLE_BYTES = 16 << 10;
 const BUNDLE = "bundle";
+const INDEX_PREFIX = "index.";
+/** The first listing after a sync reads these values of every new part. */
+const PRELOADED_NAMES = ["bytes", "parents"];
+
+/**
+ * @param {StoredPart} segment
+ * @param {string} name of an index; see segment-indexes.js
+ */
+export function formatIndexKey({ id }, name) {
+  return `${id} ${INDEX_PREFIX}${name}`;
+}
+
+/** @param {string} key */
+export function isIndexKey(key) {
+  return key.includes(` ${INDEX_PREFIX}`);
+}
 
 export class DamagedTreeError extends Error {
   constructor() {
@@ -24,17 +40,22 @@ export class ValueCache {
   }
 
   /**
-   * Returns the values to store for a new part, by key. A bundle is cached, because a listing reads
-   * it next.
+   * Returns the values to store for a new part, by key, and caches those that a listing reads next.
    * @param {string} id of the part
    * @param {Map<string, StoredValue>} valuesByName
    */
   packPart(id, valuesByName) {
     const values = [...valuesByName.values()];
-    if (values.length > 1 && values.reduce((sum, { length }) => sum + length, 0) > MAX_BUNDLE_BYTES)
+    if (
+      values.length > 1 &&
+      values.reduce((sum, { length }) => sum + length, 0) > MAX_BUNDLE_BYTES
+    ) {
+      for (const [name, value] of valuesByName)
+        if (PRELOADED_NAMES.includes(name)) this.#loadKey(`${id} ${name}`, async () => value);
       return new Map(
         Array.from(valuesByName, ([name, value]) => [`${id} ${name}`, sealValue(value)]),
       );
+    }
     const names = new TextEncoder().encode([...valuesByName.keys()].join());
     const bundle = sealValue(packSections([names, ...values]));
     this.#loadKey(`${id} ${BUNDLE}`, async () => bundle);
@@ -69,6 +90,31 @@ export class ValueCache {
     if (part.valueCount > 1) return value;
     const names = decodeText(viewSection(value, 0, Uint8Array)).split(",");
     return viewSection(value, 1 + names.indexOf(name), Uint8Array);
+  }
+
+  /**
+   * Resolves to an index, which `deriveIndex` computes unless it is cached, or stored and intact.
+   * @param {StoredPart} segment
+   * @param {string} name
+   * @param {() => Promise<StoredValue>} deriveIndex
+   */
+  loadIndex(segment, name, deriveIndex) {
+    const key = formatIndexKey(segment, name);
+    return this.#loadKey(key, async () => {
+      const value = await this.store.findIndex(key);
+      if (value && isIntact(value)) return value;
+      if (value) await this.store.reportDamage(key);
+      return deriveIndex();
+    });
+  }
+
+  /**
+   * @param {StoredPart} segment
+   * @param {string} name
+   * @param {StoredValue} value
+   */
+  addIndex(segment, name, value) {
+    this.#loadKey(formatIndexKey(segment, name), async () => value);
   }
 
   /** @param {string} key */

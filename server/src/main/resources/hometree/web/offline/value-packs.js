@@ -2,6 +2,7 @@
 // each value over 64 KB a file, which costs as much as 250 KB: see journal/phone-speed.md.
 import { isStorageFull, runTransaction } from "./database.js";
 import { memoizeResult } from "./memoize.js";
+import { isIndexKey } from "./value-cache.js";
 
 /** A smaller write stores each value by itself. */
 const MIN_PACKED_WRITE_BYTES = 256 << 10;
@@ -43,19 +44,52 @@ async function indexPacks() {
   return packs;
 }
 
+/** @returns {Promise<Map<string, unknown>>} has the keys of the values in packs */
+export function loadPackedKeys() {
+  return loadPacksByKey();
+}
+
+function loadPacksByKey() {
+  if (!packsByKey) (packsByKey = indexPacks()).catch(() => (packsByKey = null));
+  return packsByKey;
+}
+
 /**
- * Stores `values`, and runs `action` in the same transaction.
+ * Stores `values`, and runs `action` in the same transaction, which includes the store "state".
  * @param {Map<string, StoredValue>} values
+ * @param {(chunks: IDBObjectStore) => unknown} action
+ */
+export function writeValues(values, action) {
+  const byteCount = [...values.values()].reduce((sum, { length }) => sum + length, 0);
+  const groups = groupValues(values, byteCount < MIN_PACKED_WRITE_BYTES ? 0 : MAX_PACK_BYTES);
+  const isPacked = (/** @type {[string, StoredValue][]} */ group) =>
+    group.length > 1 || group.some(([key]) => isIndexKey(key));
+  return writeGroups(groups, isPacked, action);
+}
+
+/**
+ * Stores indexes. They are always in packs, so that a missing one costs no read.
+ * @param {Map<string, StoredValue>} values
+ */
+export function writePacks(values) {
+  return writeGroups(
+    groupValues(values, MAX_PACK_BYTES),
+    () => true,
+    () => null,
+  );
+}
+
+/**
+ * @param {[string, StoredValue][][]} groups
+ * @param {(group: [string, StoredValue][]) => boolean} isPacked
  * @param {(chunks: IDBObjectStore) => unknown} action
  * @returns {Promise<void>}
  */
-export async function writeValues(values, action) {
-  const byteCount = [...values.values()].reduce((sum, { length }) => sum + length, 0);
-  const groups = groupValues(values, byteCount < MIN_PACKED_WRITE_BYTES ? 0 : MAX_PACK_BYTES);
+async function writeGroups(groups, isPacked, action) {
   const packs = /** @type {Pack[]} */ ([]);
-  await runTransaction("chunks", "readwrite", (chunks) => {
+  await runTransaction(["chunks", "state"], "readwrite", (chunks) => {
     for (const group of groups) {
-      if (group.length > 1) packs.push(putPack(chunks, group));
+      if (isPacked(group)) packs.push(putPack(chunks, group));
       else group.forEach(([key, value]) => chunks.put(value.buffer, key));
     }
     action(chunks);
@@ -107,13 +141,29 @@ function putPack(chunks, entries) {
  */
 export async function readStoredValue(key) {
   for (const isRetry of [false, true]) {
-    if (isRetry || !packsByKey) (packsByKey = indexPacks()).catch(() => (packsByKey = null));
-    const pack = (await packsByKey).get(key);
-    const buffer = await (pack ? loadPack(pack) : readRecord(key));
-    if (buffer instanceof ArrayBuffer)
-      return new Uint8Array(buffer).subarray(...(pack?.ranges[key] ?? []));
+    if (isRetry) packsByKey = null;
+    const pack = (await loadPacksByKey()).get(key);
+    const value = viewBuffer(await (pack ? loadPack(pack) : readRecord(key)), pack?.ranges[key]);
+    if (value) return value;
   }
   return undefined;
+}
+
+/**
+ * As `readStoredValue`, for a value that `writePacks` may have stored. Another tab's may be missed.
+ * @param {string} key
+ */
+export async function findPackedValue(key) {
+  const pack = (await loadPacksByKey()).get(key);
+  return pack && viewBuffer(await loadPack(pack), pack.ranges[key]);
+}
+
+/**
+ * @param {unknown} buffer
+ * @param {number[]} range by default, all
+ */
+function viewBuffer(buffer, range = []) {
+  return buffer instanceof ArrayBuffer ? new Uint8Array(buffer).subarray(...range) : undefined;
 }
 
 /** @param {Pack} pack */
@@ -171,6 +221,7 @@ function startReads() {
  */
 export function deleteValue(chunks, key) {
   chunks.delete(key);
+  packsByKey = null;
   const request = chunks.getAll(createIndexRange());
   request.onsuccess = () => {
     for (const pack of request.result) {

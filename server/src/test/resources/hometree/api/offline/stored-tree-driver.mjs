@@ -18,6 +18,7 @@ let inventoryText = JSON.stringify({ vectors: {}, parts: {} });
 let [tree, view] = [null, null];
 const cache = new ValueCache({
   readValue: async (key) => values.get(key),
+  findIndex: async (key) => values.get(key),
   async writeValues(newValues, inventory) {
     newValues.forEach((value, key) => values.set(key, value));
     inventoryText = JSON.stringify(inventory);
@@ -45,7 +46,8 @@ const commands = {
   async sync() {
     const inventory = JSON.parse(inventoryText);
     try {
-      await fetchDelta(cache, inventory, sendRequest, {});
+      const delta = await fetchDelta(cache, inventory, sendRequest, {});
+      await cache.store.writeValues(delta.values, inventory);
     } catch (error) {
       if (error.message.includes("ended early")) return false;
       throw error;

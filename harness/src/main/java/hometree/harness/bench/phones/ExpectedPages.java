@@ -26,7 +26,8 @@ final class ExpectedPages {
   }
 
   /**
-   * Adds the count and one page of every folder and group, of the laptop's newest directory, and of the files that a backlog has tagged.
+   * Adds the count and one page of every folder and group, of the laptop's newest directory, and of
+   * the files that a backlog has tagged.
    */
   static ExpectedPages readFolders(PhoneHousehold household) {
     ExpectedPages pages = new ExpectedPages(household.getClient());

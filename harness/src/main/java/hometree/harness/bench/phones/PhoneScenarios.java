@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Concurrency;
+import hometree.harness.HarnessException;
 import hometree.harness.Json;
 import hometree.harness.client.Edit;
 import hometree.harness.client.Entry;
@@ -21,12 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.Future;
-import java.util.function.Consumer;
-import hometree.harness.HarnessException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** One round of each phone benchmark. {@code docs/benchmarks.md} describes them. */
 final class PhoneScenarios {

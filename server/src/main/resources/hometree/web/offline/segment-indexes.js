@@ -1,0 +1,104 @@
+// A segment's indexes spare a scan from decoding its columns. A sync stores none: each is derived
+// when it is first read, and stored once the page is idle.
+/** @import { NameKeys } from "./name-keys.js" */
+/** @import { ValueCache } from "./value-cache.js" */
+import { deriveNameIndexes } from "./row-segment.js";
+import { packSections } from "./stored-value.js";
+
+/**
+ * Each function returns the sections of the indexes `names`, in their order, from the value `source`.
+ * @type {{source: string, names: string[], derive: (value: StoredValue, rowCount: number, nameKeys: NameKeys) => ArrayBufferView[][]}[]}
+ */
+const DERIVATIONS = [
+  { source: "names", names: ["hash", "name0", "trigrams"], derive: deriveNameIndexes },
+];
+
+export const INDEX_NAMES = DERIVATIONS.flatMap(({ names }) => names);
+
+/** The values of one snapshot's parts, with the indexes of its segments. */
+export class IndexedValues {
+  #cache;
+  #nameKeys;
+  /** @type {Map<string, Promise<StoredValue[]>>} the running derivations, by segment and source */
+  #derivations = new Map();
+
+  /**
+   * @param {ValueCache} cache
+   * @param {NameKeys} nameKeys
+   */
+  constructor(cache, nameKeys) {
+    this.#cache = cache;
+    this.#nameKeys = nameKeys;
+  }
+
+  /**
+   * As `ValueCache.readValue`.
+   * @param {StoredPart} part
+   * @param {string} name
+   */
+  readValue(part, name = "bytes") {
+    return INDEX_NAMES.includes(name)
+      ? this.loadValue(part, name)
+      : this.#cache.readValue(part, name);
+  }
+
+  /**
+   * As `ValueCache.loadValue`.
+   * @param {StoredPart} part
+   * @param {string} name
+   */
+  loadValue(part, name = "bytes") {
+    const derivation = DERIVATIONS.find(({ names }) => names.includes(name));
+    if (!derivation) return this.#cache.loadValue(part, name);
+    return this.#cache.loadIndex(part, name, async () => {
+      const values = await this.#deriveValues(/** @type {StoredSegment} */ (part), derivation);
+      return /** @type {StoredValue} */ (values[derivation.names.indexOf(name)]);
+    });
+  }
+
+  /**
+   * Resolves to all indexes of `segment` by name, without caching them.
+   * @param {StoredSegment} segment
+   */
+  async computeIndexes(segment) {
+    /** @type {Map<string, StoredValue>} */
+    const valuesByName = new Map();
+    for (const derivation of DERIVATIONS) {
+      const values = await this.#computeValues(segment, derivation);
+      values.forEach((value, index) => valuesByName.set(derivation.names[index] ?? "", value));
+    }
+    return valuesByName;
+  }
+
+  /**
+   * Caches the other results too, which cost nothing further.
+   * @param {StoredSegment} segment
+   * @param {DERIVATIONS[number]} derivation
+   */
+  #deriveValues(segment, derivation) {
+    const key = `${segment.id} ${derivation.names}`;
+    let result = this.#derivations.get(key);
+    if (!result) {
+      result = this.#computeValues(segment, derivation);
+      this.#derivations.set(key, result);
+      result
+        .then((values) =>
+          derivation.names.forEach((name, index) =>
+            this.#cache.addIndex(segment, name, /** @type {StoredValue} */ (values[index])),
+          ),
+        )
+        .catch(() => null) // The caller gets the failure.
+        .finally(() => this.#derivations.delete(key));
+    }
+    return result;
+  }
+
+  /**
+   * @param {StoredSegment} segment
+   * @param {DERIVATIONS[number]} derivation
+   */
+  async #computeValues(segment, { source, derive }) {
+    const value = await this.#cache.readValue(segment, source);
+    return derive(value, segment.rowCount, this.#nameKeys).map(packSections);
+  }
+}
