@@ -1,5 +1,6 @@
 package hometree.runtime;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,6 +19,7 @@ public final class LoadSignal {
 
   private final LongSupplier monotonicNanos;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicInteger deltaCount = new AtomicInteger();
   private volatile long requestNanos = Long.MIN_VALUE;
   private volatile long bulkWorkNanos = Long.MIN_VALUE;
   private volatile long backlogNanos = Long.MIN_VALUE;
@@ -88,7 +90,17 @@ public final class LoadSignal {
    * #QUIET_PERIOD}, which covers a reconnection and lets the work continue during a long crawl.
    */
   public boolean hasUrgentBacklog() {
-    return hasBacklog() && monotonicNanos.getAsLong() < backlogStartNanos + QUIET_PERIOD.toNanos();
+    return (hasBacklog() || deltaCount.get() > 0)
+        && monotonicNanos.getAsLong() < backlogStartNanos + QUIET_PERIOD.toNanos();
+  }
+
+  /** Keeps a recent backlog urgent until {@link #finishDelta}, while it is passed on to a phone. */
+  public void startDelta() {
+    deltaCount.incrementAndGet();
+  }
+
+  public void finishDelta() {
+    deltaCount.decrementAndGet();
   }
 
   public boolean isBusy() {

@@ -1,5 +1,6 @@
 package hometree.api.offline;
 
+import hometree.runtime.LoadSignal;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Grant;
@@ -64,6 +65,17 @@ public final class DeltaEndpoints implements Endpoints {
     // The stored tree may be newer than the session, whose token is in the request's header.
     node.getSessionGate().awaitReadable(body.findString("token"), /* allowStale= */ false);
     awaitBacklog();
+    LoadSignal load = node.getScheduler().getLoad();
+    load.startDelta();
+    try {
+      writeDelta(exchange, body, request);
+    } finally {
+      load.finishDelta();
+    }
+  }
+
+  private void writeDelta(Exchange exchange, JsonObject body, DeltaRequest request)
+      throws IOException {
     Grant grant = exchange.getGrant();
     // Issued before the snapshot is taken, unlike the token in the response's header.
     String sessionToken = node.getSessionGate().issueToken(exchange.findHeader(SessionGate.HEADER));
