@@ -19,6 +19,8 @@ Each file records one design decision: the problem, every option with its number
 - [Rules on the page](phone-rules-offline.md)
 - [Signing a browser in](browser-login.md)
 - [Streaming a delta, and preparing it before a phone asks](phone-delta-streaming.md)
+- [Storing a delta without decoding it](phone-delta-storage.md)
+- [Where the time goes: phones](where-the-time-goes-phones.md)
 - [The first-run page, and opening a file in its program](first-run-and-open.md)
 - [The port of a stopped device](stopped-device-port.md)
 - [The web page: a million entries, and its load time](web-page.md)
