@@ -6,9 +6,10 @@ import { findStoredFile } from "./offline/stored-files.js";
 import { upgradeStoredTree } from "./offline/tree-upgrade.js";
 
 /** The device fills this in. */
-const RELEASE = { version: "", files: [""] };
+const RELEASE_VERSION = "";
 
-const START_FILES = ["", "main.js", "main.css", "icon.svg", "manifest.webmanifest"];
+/** All that the page loads. */
+const START_FILES = ["", "index.html", "main.js", "main.css", "icon.svg", "manifest.webmanifest"];
 const NETWORK_OPERATIONS = [
   "status",
   "events",
@@ -23,7 +24,7 @@ const NETWORK_OPERATIONS = [
 
 const worker = /** @type {WorkerScope} */ (/** @type {unknown} */ (self));
 const { scope } = worker.registration;
-const cacheName = `${scope} ${RELEASE.version}`;
+const cacheName = `${scope} ${RELEASE_VERSION}`;
 
 worker.addEventListener("install", (event) => event.waitUntil(installRelease(event)));
 worker.addEventListener("activate", (event) => event.waitUntil(activateRelease()));
@@ -38,7 +39,7 @@ worker.addEventListener("fetch", (event) => {
   const respond = (/** @type {Promise<Response | null | undefined>} */ stored) =>
     event.respondWith(stored.then((response) => response ?? send()));
   // The cache comes first, because on a foreign network a connection hangs instead of failing.
-  if (RELEASE.files.includes(name)) respond(caches.match(name, { cacheName }));
+  if (START_FILES.includes(name)) respond(caches.match(name, { cacheName }));
   else if (route === "v1/content" && id && revision && !searchParams.has("download"))
     respond(findStoredFile("content", { id, revision }, event.request.headers.get("Range")));
   else if (url) event.respondWith(send());
@@ -65,7 +66,7 @@ async function installRelease(event) {
       "network",
     ),
   ]);
-  await (await caches.open(cacheName)).addAll(["./", ...RELEASE.files]);
+  await (await caches.open(cacheName)).addAll(START_FILES.map((name) => `./${name}`));
   await upgradeStoredTree();
   await worker.skipWaiting();
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.api.offline.PageProcess;
 import hometree.testing.RequiresPrograms;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -254,8 +257,21 @@ class StoredTreeApiTest extends PairedClientFixture {
         page.syncTree(request -> {
           byte[] response = fetchDelta(client, request);
           receivedText.append(new String(response, ISO_8859_1));
+          appendPayloads(response);
           return response;
         });
     assertThat(isComplete).isTrue();
+  }
+
+  /** Inflates every zlib stream in {@code response}: names and annotations are sent as such. */
+  private void appendPayloads(byte[] response) {
+    for (int start = 0; start < response.length; start++) {
+      try (InputStream input =
+          new InflaterInputStream(new ByteArrayInputStream(response, start, response.length))) {
+        receivedText.append(new String(input.readAllBytes(), ISO_8859_1));
+      } catch (IOException _) {
+        // No stream starts here.
+      }
+    }
   }
 }

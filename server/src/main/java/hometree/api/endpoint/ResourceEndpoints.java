@@ -52,6 +52,11 @@ public final class ResourceEndpoints implements Endpoints {
             exchange -> sendResource(exchange, "/hometree/api/openapi.yaml", "application/yaml")));
   }
 
+  /** Returns the page's script {@code path} with all its imports. */
+  public static String bundlePageScript(String path) {
+    return PageBundler.bundleScript(path, ResourceEndpoints::readPageSource);
+  }
+
   private static Route createRoute(String path, Route.Handler handler) {
     return Route.of("GET", path, handler)
         .withRequiredRole(Route.Role.ANONYMOUS)

@@ -99,10 +99,12 @@ final class BlockAnnotations {
       }
 
       @Override
-      public List<byte[]> encodeSegment(BitSet ranks) {
+      public Segment encodeSegment(BitSet ranks) {
         ByteWriter contents = new ByteWriter();
         ranks.stream().forEach(rank -> contents.writeBytes(loadEntries().get(rank).bytes));
-        return List.of(contents.toByteArray());
+        return new Segment(
+            List.of(new Section(new ByteWriter().writeVarint(contents.getLength()).toByteArray())),
+            Section.compressAsStream(List.of(new Section(contents.toByteArray()))));
       }
 
       private List<EncodedAnnotations> loadEntries() {

@@ -4,7 +4,6 @@ import hometree.index.ChangeFeed;
 import hometree.tree.records.RecordView;
 import java.lang.ref.SoftReference;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,7 +35,7 @@ final class BlockDerivation {
         }
 
         @Override
-        public List<byte[]> encodeSegment(BitSet ranks) {
+        public Segment encodeSegment(BitSet ranks) {
           return SegmentEncoder.encodeSegment(
               view.getState(), RankTable.selectRows(loadRows(key, view), ranks));
         }

@@ -1,25 +1,21 @@
 package hometree.api.offline;
 
 import hometree.codec.ByteWriter;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.Adler32;
-import java.util.zip.Deflater;
 
 /**
  * One frame of a delta as DEFLATE blocks that refer to no earlier bytes, so that it can be
  * compressed once and be part of any response. A frame is its length in 4 bytes, its key, its
- * digest and its sections. Immutable.
+ * digest, its sections, and a payload that is already compressed. Immutable.
  */
 final class CompressedFrame {
-  /** A flush starts new Huffman codes, which pays only for a column of about this length. */
-  private static final int MIN_FLUSHED_BYTES = 256;
-
-  private static final int BUFFER_BYTES = 16 << 10;
+  private static final int MAX_STORED_BYTES = 0xffff;
   private static final int ADLER_MODULUS = 65_521;
 
   private final byte[] bytes;
@@ -55,30 +51,31 @@ final class CompressedFrame {
     }
   }
 
-  CompressedFrame(String key, String digest, List<byte[]> sections) {
-    List<byte[]> pieces = new ArrayList<>(sections);
-    pieces.addFirst(new ByteWriter().writeString(key).writeString(digest).toByteArray());
-    int length = pieces.stream().mapToInt(piece -> piece.length).sum();
-    pieces.addFirst(new ByteWriter().writeInt(length).toByteArray());
+  CompressedFrame(String key, String digest, List<Section> sections, byte[] payload) {
+    List<Section> pieces = new ArrayList<>(sections);
+    pieces.addFirst(
+        new Section(new ByteWriter().writeString(key).writeString(digest).toByteArray()));
+    int length = pieces.stream().mapToInt(piece -> piece.bytes().length).sum() + payload.length;
+    pieces.addFirst(new Section(new ByteWriter().writeInt(length).toByteArray()));
     plainLength = (long) length + Integer.BYTES;
     Adler32 adler = new Adler32();
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    byte[] buffer = new byte[BUFFER_BYTES];
-    try (Deflater deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, /* nowrap= */ true)) {
-      for (int index = 0; index < pieces.size(); index++) {
-        byte[] piece = pieces.get(index);
-        boolean isFlushed = piece.length >= MIN_FLUSHED_BYTES || index == pieces.size() - 1;
-        adler.update(piece);
-        deflater.setInput(piece);
-        int count;
-        do {
-          int mode = isFlushed ? Deflater.SYNC_FLUSH : Deflater.NO_FLUSH;
-          count = deflater.deflate(buffer, 0, buffer.length, mode);
-          output.write(buffer, 0, count);
-        } while (count == buffer.length || !deflater.needsInput());
-      }
-    }
-    bytes = output.toByteArray();
+    pieces.forEach(piece -> adler.update(piece.bytes()));
+    adler.update(payload);
     checksum = adler.getValue();
+    bytes = appendStoredBlocks(Section.compressAsBlocks(pieces), payload);
+  }
+
+  private static byte[] appendStoredBlocks(byte[] blocks, byte[] payload) {
+    int headerBytes = Math.ceilDiv(payload.length, MAX_STORED_BYTES) * (1 + 2 * Short.BYTES);
+    ByteBuffer output =
+        ByteBuffer.allocate(blocks.length + headerBytes + payload.length)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(blocks);
+    for (int start = 0; start < payload.length; start += MAX_STORED_BYTES) {
+      int length = Math.min(MAX_STORED_BYTES, payload.length - start);
+      output.put((byte) 0).putShort((short) length).putShort((short) ~length);
+      output.put(payload, start, length);
+    }
+    return output.array();
   }
 }

@@ -1,6 +1,5 @@
 package hometree.api.offline;
 
-import hometree.runtime.LoadSignal;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Grant;
@@ -9,6 +8,7 @@ import hometree.http.Route;
 import hometree.model.VersionVector;
 import hometree.node.Node;
 import hometree.node.SessionGate;
+import hometree.runtime.LoadSignal;
 import hometree.store.DirectoryTrees;
 import java.io.BufferedOutputStream;
 import java.io.IOException;

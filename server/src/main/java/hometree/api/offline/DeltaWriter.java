@@ -24,6 +24,7 @@ final class DeltaWriter {
   /** Increases with each change of an encoding, or of how a file's name gives its kind. */
   private static final int FORMAT = 5;
 
+  private static final int MAX_BLOCKS_AHEAD = 8;
   private static final Part FOLDING = new Part(FoldingTable.JSON);
 
   private record Frame(String key, Part part, SegmentSource source) {}
@@ -55,8 +56,15 @@ final class DeltaWriter {
     Set<String> removedKeys = new TreeSet<>(request.digestsByKey().keySet());
     writeFrame(writer, new Frame("context", index.context, SegmentSource.EMPTY), removedKeys);
     writeFrame(writer, new Frame("folding", FOLDING, SegmentSource.EMPTY), removedKeys);
-    for (Map.Entry<BlockKey, LazyBlock> entry : index.blocks.entrySet()) {
-      for (Frame frame : listFrames(entry.getKey(), entry.getValue())) {
+    List<LazyBlock> blocks = index.blocksInOrder;
+    for (int head = 0, next = 0; head < blocks.size(); head++) {
+      LazyBlock block = blocks.get(head);
+      // While another phone's request encodes this block, this one encodes a later one.
+      next = Math.max(next, head + 1);
+      while (!prepareFrames(block) && next < Math.min(blocks.size(), head + MAX_BLOCKS_AHEAD)) {
+        prepareFrames(blocks.get(next++));
+      }
+      for (Frame frame : listFrames(block)) {
         writeFrame(writer, frame, removedKeys);
       }
     }
@@ -71,7 +79,7 @@ final class DeltaWriter {
     List<String> keys = new ArrayList<>();
     index.blocks.forEach((key, block) -> {
       if (block.isDerived()) {
-        listFrames(key, block).stream().filter(this::isLacking).map(Frame::key).forEach(keys::add);
+        listFrames(block).stream().filter(this::isLacking).map(Frame::key).forEach(keys::add);
         return;
       }
       if (block.hasOutdatedValues || !storedKeys.contains(formatValuesKey(key))) {
@@ -85,7 +93,25 @@ final class DeltaWriter {
     return keys;
   }
 
-  private List<Frame> listFrames(BlockKey key, LazyBlock lazyBlock) {
+  /** Caches the frames of {@code block} that the phone lacks, unless another request has it. */
+  private boolean prepareFrames(LazyBlock block) {
+    if (!block.encodingLock.tryLock()) {
+      return false;
+    }
+    try {
+      for (Frame frame : listFrames(block)) {
+        if (isLacking(frame)) {
+          loadFrame(frame);
+        }
+      }
+      return true;
+    } finally {
+      block.encodingLock.unlock();
+    }
+  }
+
+  private List<Frame> listFrames(LazyBlock lazyBlock) {
+    BlockKey key = lazyBlock.key;
     BlockDerivation.Block block = index.awaitBlock(lazyBlock);
     if (block == null) {
       return List.of();
@@ -117,24 +143,27 @@ final class DeltaWriter {
 
   private static void writeJsonFrame(
       CompressedFrame.ZlibWriter writer, String key, Json.MemberWriter members) throws IOException {
-    writer.writeFrame(new CompressedFrame(key, "", List.of(Json.encodeObject(members))));
+    List<Section> sections = List.of(new Section(Json.encodeObject(members)));
+    writer.writeFrame(new CompressedFrame(key, "", sections, new byte[0]));
   }
 
   private void writeFrame(CompressedFrame.ZlibWriter writer, Frame frame, Set<String> removedKeys)
       throws IOException {
     removedKeys.remove(frame.key());
     if (isLacking(frame)) {
-      writer.writeFrame(loadFrame(frame.key(), frame.part(), frame.source()));
+      writer.writeFrame(loadFrame(frame));
     }
   }
 
-  private CompressedFrame loadFrame(String key, Part part, SegmentSource source) {
-    VersionVector position = request.vectorsByKey().get(key);
+  private CompressedFrame loadFrame(Frame frame) {
+    VersionVector position = request.vectorsByKey().get(frame.key());
     ChangeFeed changes =
         position == null
             ? null
             : feedsByPosition.computeIfAbsent(
                 position, _ -> ChangeFeed.openAfter(view.getState().snapshot, position));
-    return part.loadFrame(key, changes == null ? null : position, changes, source);
+    return frame
+        .part()
+        .loadFrame(frame.key(), changes == null ? null : position, changes, frame.source());
   }
 }

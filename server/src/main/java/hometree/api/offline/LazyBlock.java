@@ -1,11 +1,18 @@
 package hometree.api.offline;
 
 import hometree.api.offline.BlockDerivation.Block;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A block that the first thread that needs it derives. A failure is not retained. Thread-safe. */
 final class LazyBlock {
+  final BlockKey key;
+
+  /** Held while a request encodes the frames. It only spreads the work among requests. */
+  final Lock encodingLock = new ReentrantLock();
+
   /** Whether a previous version exists, and the values may differ from it. */
   final boolean hasOutdatedValues;
 
@@ -18,9 +25,11 @@ final class LazyBlock {
   private volatile @Nullable Block block;
 
   LazyBlock(
+      BlockKey key,
       boolean hasOutdatedValues,
       boolean hasOutdatedAnnotations,
       Supplier<@Nullable Block> derivation) {
+    this.key = key;
     this.hasOutdatedValues = hasOutdatedValues;
     this.hasOutdatedAnnotations = hasOutdatedAnnotations;
     this.derivation = derivation;

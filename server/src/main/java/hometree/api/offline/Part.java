@@ -59,11 +59,13 @@ final class Part {
     BitSet ranks = source.selectRanks(changes);
     frame = findFrame(cached -> cached.ranks().equals(ranks));
     if (frame == null) {
-      List<byte[]> sections = new ArrayList<>();
-      sections.add(new ByteWriter().writeBytes(bytes).toByteArray());
-      sections.add(new ByteWriter().writeBytes(BlockEncoder.encodeRuns(ranks)).toByteArray());
-      sections.addAll(ranks.isEmpty() ? List.of() : source.encodeSegment(ranks));
-      frame = new CompressedFrame(key, digest, sections);
+      SegmentSource.Segment segment =
+          ranks.isEmpty() ? SegmentSource.Segment.EMPTY : source.encodeSegment(ranks);
+      List<Section> sections = new ArrayList<>();
+      ByteWriter values = new ByteWriter().writeBytes(bytes);
+      sections.add(new Section(values.writeBytes(BlockEncoder.encodeRuns(ranks)).toByteArray()));
+      sections.addAll(segment.sections());
+      frame = new CompressedFrame(key, digest, sections, segment.payload());
     }
     cachedFrames.add(new CachedFrame(position, ranks, new SoftReference<>(frame)));
     if (cachedFrames.size() > MAX_CACHED_FRAMES) {

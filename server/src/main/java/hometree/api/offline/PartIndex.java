@@ -5,6 +5,8 @@ import hometree.model.HouseholdZone;
 import hometree.runtime.ResourceBudget;
 import hometree.tree.RecordSource;
 import hometree.tree.records.RecordView;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -23,6 +25,9 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class PartIndex {
   private static final int BLOCKS_PER_WORKER = 4;
+  private static final Comparator<LazyBlock> ORDER =
+      Comparator.comparing((LazyBlock block) -> block.hasOutdatedAnnotations)
+          .thenComparing(block -> block.hasOutdatedValues);
 
   final RecordView view;
   final Part context;
@@ -31,7 +36,13 @@ final class PartIndex {
   /** A block may turn out to be empty. */
   final SortedMap<BlockKey, LazyBlock> blocks = new TreeMap<>();
 
-  /** The blocks that no thread has started, in the order of their keys. */
+  /**
+   * New blocks come first, and those with new annotations last: the more bytes a block has for its
+   * processor time, the longer it keeps the link busy while the others are derived.
+   */
+  final List<LazyBlock> blocksInOrder;
+
+  /** The blocks that no thread has started, in that order. */
   private final Queue<LazyBlock> pendingBlocks = new ConcurrentLinkedQueue<>();
 
   private final AtomicBoolean hasWorkers = new AtomicBoolean();
@@ -54,7 +65,8 @@ final class PartIndex {
       blocks.values().removeIf(block -> block.isDerived() && block.loadBlock() == null);
       replaceBlocks(difference);
     }
-    blocks.values().stream().filter(block -> !block.isDerived()).forEach(pendingBlocks::add);
+    blocksInOrder = blocks.values().stream().sorted(ORDER).toList();
+    blocksInOrder.stream().filter(block -> !block.isDerived()).forEach(pendingBlocks::add);
   }
 
   /** Derives all blocks in the background, whether or not a client waits for them. */
@@ -112,6 +124,7 @@ final class PartIndex {
       blocks.put(
           key,
           new LazyBlock(
+              key,
               previous != null && hasNewValues,
               previous != null && annotationKeys.contains(key),
               () -> {

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -70,10 +71,11 @@ final class SegmentEncoder {
   }
 
   /**
-   * Returns the header and the columns. The header has the dictionaries, the length that each page
-   * has in each column, and the lengths of the columns as they are sent.
+   * Returns the header and the columns; those of the names are the payload. The header has the
+   * dictionaries, the length that each page has in each column, and the lengths of the columns as
+   * they are sent.
    */
-  static List<byte[]> encodeSegment(TreeState state, int[] rows) {
+  static SegmentSource.Segment encodeSegment(TreeState state, int[] rows) {
     SegmentEncoder encoder = new SegmentEncoder(state);
     ByteWriter pageLengths = new ByteWriter();
     int[] offsets = new int[encoder.columns.size()];
@@ -93,7 +95,15 @@ final class SegmentEncoder {
             .writeList(encoder.indexesByKind.keySet(), ByteWriter::writeString)
             .writeBytes(pageLengths.toByteArray())
             .writeList(columns, (item, column) -> item.writeVarint(column.length));
-    return Stream.concat(Stream.of(header.toByteArray()), columns.stream()).toList();
+    List<Section> sections = new ArrayList<>(List.of(new Section(header.toByteArray())));
+    for (Column column : Column.values()) {
+      boolean isRandom = column == Column.SIZE || column == Column.MILLIS;
+      sections.add(new Section(columns.get(getIndex(column)), isRandom));
+    }
+    int namesStart = 1 + getIndex(Column.NAME_PREFIX_LENGTH);
+    return new SegmentSource.Segment(
+        sections.subList(0, namesStart),
+        Section.compressAsStream(sections.subList(namesStart, sections.size())));
   }
 
   /** A column whose bytes are all equal is sent as one of them. */

@@ -2,9 +2,9 @@ package hometree.api.offline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.api.endpoint.ResourceEndpoints;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
-import hometree.http.Json;
 import hometree.http.MediaTypes;
 import hometree.http.Route;
 import hometree.model.Sha256;
@@ -13,7 +13,6 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -22,12 +21,12 @@ import org.eclipse.jetty.util.resource.ResourceFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the service worker with the names and the digest of the page's files, so that browsers
+ * Serves the service worker as one module, with the digest of the page's files, so that browsers
  * install each release as a whole, and lets a revoked page clear its browser's HTTP cache.
  */
 public final class ServiceWorkerEndpoints implements Endpoints {
   private static final String FILE_NAME = "service-worker.js";
-  private static final String PLACEHOLDER = "{ version: \"\", files: [\"\"] }";
+  private static final String PLACEHOLDER = "RELEASE_VERSION = \"\"";
 
   private byte @Nullable [] script;
 
@@ -71,20 +70,14 @@ public final class ServiceWorkerEndpoints implements Endpoints {
   private static byte[] expandScript(Path template) throws IOException {
     Path directory = Objects.requireNonNull(template.getParent());
     MessageDigest digest = Sha256.createDigest();
-    List<String> names = new ArrayList<>();
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-        names.add(directory.relativize(file).toString().replace('\\', '/'));
         digest.update(Files.readAllBytes(file));
       }
     }
-    byte[] release =
-        Json.encodeObject(json -> {
-          json.writeStringField("version", HexFormat.of().formatHex(digest.digest()));
-          Json.writeStrings(json, "files", names);
-        });
-    return Files.readString(template)
-        .replace(PLACEHOLDER, new String(release, UTF_8))
+    String version = HexFormat.of().formatHex(digest.digest());
+    return ResourceEndpoints.bundlePageScript(FILE_NAME)
+        .replace(PLACEHOLDER, "RELEASE_VERSION = \"" + version + '"')
         .getBytes(UTF_8);
   }
 }

@@ -5,6 +5,7 @@ import { coalesceCalls } from "./tasks.js";
 const STATUS_INTERVAL_MILLIS = 1500;
 const STATUS_TIMEOUT_MILLIS = 5000;
 const MIN_CHANGE_INTERVAL_MILLIS = 300;
+const MIN_DIGEST_INTERVAL_MILLIS = 150;
 /** Availability also changes without an event, as content is cached and drives are detached. */
 const AVAILABILITY_INTERVAL_MILLIS = 15_000;
 
@@ -14,6 +15,8 @@ export const liveState = {
   errorCode: /** @type {string | null} */ (null),
   /** A phone shows a change of the records only once it is stored, so its sync reports that. */
   hasStoredTree: false,
+  /** Resolves once a phone has stored and shown a change, for which the reports leave it the processor. */
+  waitForSync: async () => {},
 };
 
 const events = new EventTarget();
@@ -26,14 +29,20 @@ export const notifyChange = coalesceCalls(
   MIN_CHANGE_INTERVAL_MILLIS,
 );
 
-const notifyRecords = coalesceCalls(
-  () => events.dispatchEvent(new Event("records")),
-  MIN_CHANGE_INTERVAL_MILLIS,
-);
+const notifyViewsOfRecords = coalesceCalls(async () => {
+  await liveState.waitForSync();
+  events.dispatchEvent(new Event("records"));
+}, MIN_CHANGE_INTERVAL_MILLIS);
+
+const notifyRecords = coalesceCalls(() => {
+  events.dispatchEvent(new Event("digest"));
+  notifyViewsOfRecords();
+}, MIN_DIGEST_INTERVAL_MILLIS);
 
 /**
- * @param {"change" | "records" | "status" | "connection"} type `change`: listings may differ;
- *     `records`: the tree's digest differs; `status`: `liveState` was polled;
+ * @param {"change" | "digest" | "records" | "status" | "connection"} type `change`: listings may differ;
+ *     `digest`: the tree's digest differs; `records`: the same, after a phone's sync;
+ *     `status`: `liveState` was polled;
  *     `connection`: this device or a peer has left or returned
  * @param {() => void} listener
  * @param {AbortSignal} [signal] ends the subscription

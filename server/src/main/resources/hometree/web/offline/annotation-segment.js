@@ -1,20 +1,24 @@
 // A segment of annotations: the bytes that the device's `AnnotationEncoder` writes for each entry.
 /** @import { BlockValues } from "./block-values.js" */
 import { ByteReader } from "./byte-reader.js";
+import { inflateBytes, packCompressedValue } from "./compressed-value.js";
 import { formatMillis } from "./time-format.js";
-import { mixHash, packSections, viewSection } from "./stored-value.js";
+import { mixHash, viewSection } from "./stored-value.js";
 
 const TAG_PREFIX = "tag:";
 const [NO_VALUE, TAG_VALUE] = [0, 2];
 
 /**
- * Returns the value `entries` of the segment that `reader` has next, and the hash of each entry.
+ * Resolves to the value `entries` of the segment that `reader` has next, and the hash of each entry.
  * @param {ByteReader} reader
  * @param {BlockValues} bucket
  * @param {Uint32Array} ranks of the segment's entries in `bucket`
  */
-export function splitAnnotationSegment(reader, bucket, ranks) {
-  const entries = new ByteReader(reader.bytes.subarray(reader.offset));
+export async function splitAnnotationSegment(reader, bucket, ranks) {
+  if (ranks.length === 0) return { values: new Map(), hashes: new Int32Array(0) };
+  const byteCount = reader.readVarint();
+  const payload = reader.bytes.subarray(reader.offset);
+  const entries = new ByteReader(await inflateBytes(payload, byteCount));
   const [offsets, hashes] = [new Uint32Array(ranks.length), new Int32Array(ranks.length)];
   let index = 0;
   bucket.forEachId((rank, _, sequence) => {
@@ -28,7 +32,8 @@ export function splitAnnotationSegment(reader, bucket, ranks) {
       (entries.offset += length),
     );
   });
-  return { values: new Map([["entries", packSections([entries.bytes, offsets])]]), hashes };
+  const value = packCompressedValue([offsets], [byteCount], payload);
+  return { values: new Map([["entries", value]]), hashes };
 }
 
 /**
@@ -53,8 +58,8 @@ export class AnnotationReader {
 
   /** @param {StoredValue} value `entries` */
   constructor(value) {
-    this.#reader = new ByteReader(viewSection(value, 0, Uint8Array));
-    this.#offsets = viewSection(value, 1, Uint32Array);
+    this.#reader = new ByteReader(viewSection(value, 1, Uint8Array));
+    this.#offsets = viewSection(value, 0, Uint32Array);
   }
 
   /**

@@ -29,6 +29,7 @@ import {
 } from "./tree-sync.js";
 
 const RETRY_DELAY_MILLIS = 3000;
+const REPORT_DELAY_MILLIS = 400;
 const PIN_RETRY_DELAY_MILLIS = 30_000;
 
 export const phoneState = {
@@ -68,8 +69,13 @@ export function startOfflineSupport() {
     await deliverEdits();
     await releaseSecuredEdits();
   });
-  subscribe("records", () => changeCount++);
-  subscribe("records", scheduleTask("tree", updateTree));
+  subscribe("digest", () => changeCount++);
+  subscribe("digest", scheduleTask("tree", updateTree));
+  liveState.waitForSync = async () => {
+    if (!liveState.hasStoredTree) return;
+    await navigator.locks.request("tree", () => null);
+    await sleep(REPORT_DELAY_MILLIS);
+  };
   subscribe("change", scheduleTask("pins", updatePins));
   subscribe("change", scheduleIndexWrites);
   const requireSync = () => {

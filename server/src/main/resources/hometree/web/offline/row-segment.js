@@ -3,6 +3,7 @@
 /** @import { NameKeys } from "./name-keys.js" */
 import { BLOCK_LENGTH } from "./block-values.js";
 import { ByteReader } from "./byte-reader.js";
+import { packCompressedValue } from "./compressed-value.js";
 import { NAME_COLUMN_COUNT, NameCursor } from "./name-cursor.js";
 import { addTrigrams, createTrigramFilters } from "./name-trigrams.js";
 import { buildParentRuns } from "./parent-runs.js";
@@ -27,12 +28,13 @@ export function splitSegment(reader, rowCount) {
   const dictionaries = reader.bytes.subarray(dictionariesStart, reader.offset);
   const [numberOffsets, nameOffsets] = readPageOffsets(reader.readBytes(), rowCount);
   const lengths = Array.from({ length: reader.readVarint() }, () => reader.readVarint());
+  const nameLengths = lengths.splice(NUMBER_COLUMN_COUNT);
   const numbers = lengths.map((length) => reader.readBytes(length));
-  const names = numbers.splice(NUMBER_COLUMN_COUNT);
+  const names = reader.bytes.subarray(reader.offset);
   const cursor = new RowCursor(streams, kinds, numbers.map(expandConstantColumn));
   return new Map([
     ["numbers", packSections([dictionaries, numberOffsets, ...numbers])],
-    ["names", packSections([new Uint8Array(0), nameOffsets, ...names])],
+    ["names", packCompressedValue([new Uint8Array(0), nameOffsets], nameLengths, names)],
     ["parents", packSections(buildParentRuns(cursor, rowCount))],
   ]);
 }

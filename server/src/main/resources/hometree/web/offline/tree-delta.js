@@ -160,7 +160,7 @@ class StagedDelta {
     const segments = previous ? [...(this.#baseSegments.get(key) ?? [])] : [];
     const { values, hashes } = key.startsWith("block:")
       ? { values: rowCount > 0 ? splitSegment(reader, rowCount) : [], hashes: undefined }
-      : splitAnnotationSegment(reader, block, ranks);
+      : await splitAnnotationSegment(reader, block, ranks);
     const merged = mergeSlots(block, { ranks, hashes }, previous, countSlots(segments));
     if (!merged) {
       delete parts[key];

@@ -1,11 +1,13 @@
 // Reads and verifies the values of stored parts, and keeps the recent ones. A part never changes.
 // IndexedDB takes as long for one value as for 30 KB, so the values of a small part share a bundle.
 import { decodeText } from "./byte-reader.js";
+import { inflateValue } from "./compressed-value.js";
 import { isIntact, packSections, sealValue, viewSection } from "./stored-value.js";
 
 const MAX_CACHED_BYTES = 72 << 20;
 const MAX_BUNDLE_BYTES = 16 << 10;
 const BUNDLE = "bundle";
+const COMPRESSED_NAMES = ["names", "entries"];
 const INDEX_PREFIX = "index.";
 /** The first listing after a sync reads these values of every new part. */
 const PRELOADED_NAMES = ["bytes", "parents"];
@@ -69,9 +71,7 @@ export class ValueCache {
    * @param {string} name
    */
   async readValue(part, name = "bytes") {
-    if (part.valueCount === 1) return (await this.loadValue(part, name)).slice();
-    const key = `${part.id} ${name}`;
-    return this.#entries.get(key)?.value ?? this.#readKey(key);
+    return this.#entries.get(`${part.id} ${name}`)?.value ?? this.#readNamedValue(part, name);
   }
 
   /** @param {StoredPart} part */
@@ -85,11 +85,32 @@ export class ValueCache {
    * @param {string} name
    */
   async loadValue(part, name = "bytes") {
-    const key = `${part.id} ${part.valueCount === 1 ? BUNDLE : name}`;
-    const value = await this.#loadKey(key, () => this.#readKey(key));
-    if (part.valueCount > 1) return value;
-    const names = decodeText(viewSection(value, 0, Uint8Array)).split(",");
-    return viewSection(value, 1 + names.indexOf(name), Uint8Array);
+    if (part.valueCount === 1 && !COMPRESSED_NAMES.includes(name))
+      return this.#loadBundledValue(part, name);
+    return this.#loadKey(`${part.id} ${name}`, () => this.#readNamedValue(part, name));
+  }
+
+  /**
+   * @param {StoredPart} part
+   * @param {string} name
+   */
+  async #readNamedValue(part, name) {
+    const value =
+      part.valueCount === 1
+        ? (await this.#loadBundledValue(part, name)).slice()
+        : await this.#readKey(`${part.id} ${name}`);
+    return COMPRESSED_NAMES.includes(name) ? inflateValue(value) : value;
+  }
+
+  /**
+   * @param {StoredPart} part
+   * @param {string} name
+   */
+  async #loadBundledValue({ id }, name) {
+    const key = `${id} ${BUNDLE}`;
+    const bundle = await this.#loadKey(key, () => this.#readKey(key));
+    const names = decodeText(viewSection(bundle, 0, Uint8Array)).split(",");
+    return viewSection(bundle, 1 + names.indexOf(name), Uint8Array);
   }
 
   /**
