@@ -17,7 +17,7 @@ SIZE = (2 << 30) + 12_345
 MARKER_INTERVAL = 1_000_003
 MAX_MEMORY_GROWTH = 300_000_000
 LENGTH_SCRIPT = """
-const { readStoredLengths } = await import(new URL("offline/file-pieces.js", location));
+const { readStoredLengths } = (await import(new URL("main.js", location))).modules["offline/file-pieces.js"];
 return Math.max(0, ...(await readStoredLengths()).values());
 """
 RECORD_RANGES_SCRIPT = """

@@ -24,7 +24,7 @@ def find_violation():
             phone.run_script(
                 """
                 await new Promise((resolve) => navigator.locks.request("pins", () => new Promise(() => resolve())));
-                const database = await import(new URL("offline/database.js", location));
+                const database = (await import(new URL("main.js", location))).modules["offline/database.js"];
                 const [pin] = await database.readValues("pins");
                 await database.writeValue("pins", { ...pin, syncMillis: undefined }, pin.path);
                 const [key] = await database.readKeys("files");

@@ -17,7 +17,7 @@ from webkit_phone import WebKitPhone
 
 CONTENT = random.Random(1).randbytes(30_000_000)
 LENGTH_SCRIPT = """
-const { readStoredLengths } = await import(new URL("offline/file-pieces.js", location));
+const { readStoredLengths } = (await import(new URL("main.js", location))).modules["offline/file-pieces.js"];
 return Math.max(0, ...(await readStoredLengths()).values());
 """
 DIGEST_SCRIPT = """

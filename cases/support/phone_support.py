@@ -288,15 +288,16 @@ class Phone:
     def read_store(self, name, key=None):
         """Returns values of one object store of the page's IndexedDB database."""
         return self.run_script(
-            "return (await import(new URL('offline/database.js', "
-            "location))).readValues(arguments[0], arguments[1] ?? undefined)",
+            "const { modules } = await import(new URL('main.js', location));"
+            "return modules['offline/database.js'].readValues(arguments[0], arguments[1] ?? undefined)",
             name,
             key,
         )
 
     def read_file_keys(self):
         return self.run_script(
-            "return [...await (await import(new URL('offline/database.js', location))).readKeys('files')]"
+            "const { modules } = await import(new URL('main.js', location));"
+            "return [...await modules['offline/database.js'].readKeys('files')]"
         )
 
     def wait_for_sync(self, start_time, timeout_s=60):

@@ -94,6 +94,28 @@ class StoredTreeApiTest extends PairedClientFixture {
   }
 
   @Test
+  void blockOfAppendedSegmentsStaysListedWhenOnlyItsValuesChange() throws IOException {
+    Path directory = Files.createDirectory(disk.resolve("scans"));
+    List<String> names = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      for (int index = 0; index < 300; index++) {
+        names.add("scan" + names.size());
+        Files.createFile(directory.resolve(names.getLast()));
+      }
+      owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+      syncPage(owner);
+    }
+    owner.sendJson("PUT", "/v1/folders?path=/All", "{'rule':'size:>=0'}").requireJson();
+
+    syncPage(owner);
+
+    assertThat(
+            page.runCommand("list", Map.of("path", VOLUME + "/scans", "limit", 1000))
+                .findValuesAsText("name"))
+        .isEqualTo(names);
+  }
+
+  @Test
   void restartedDeviceSendsNoRowAgain() throws IOException {
     // The vector of the second run only implies the stream of the first.
     restartDevice();

@@ -33,11 +33,12 @@ export function mergeSlots(values, sent, previous, retainedCount) {
     if (hashes.reduce((sum, hash) => (sum + hash) | 0, 0) !== values.checksum) return null;
   }
   const slotCount = retainedCount + sent.ranks.length;
-  // No slots stand for the ranks themselves.
-  const isIdentity = slotCount === slots.length && (retainedCount === 0 || sent.ranks.length === 0);
-  const storedSlots = new (selectSlotType(slotCount))(
-    isIdentity && isAscending(slots) ? [] : slots,
-  );
+  // The slots of a single segment without a replaced entry are the ranks themselves.
+  const isIdentity =
+    slotCount === slots.length &&
+    (previous?.part.segments?.length ?? 0) <= 1 &&
+    (retainedCount === 0 || sent.ranks.length === 0);
+  const storedSlots = new (selectSlotType(slotCount))(isIdentity ? [] : slots);
   return { sections: [storedSlots, hashes], hasRemovedRows };
 }
 
@@ -70,11 +71,5 @@ function addSentSlots(slots, sentRanks, retainedCount) {
       slots[rank] = retainedCount + index++;
     else if ((slots[rank] ?? NO_SLOT) >>> 0 >= retainedCount) return false;
   }
-  return true;
-}
-
-/** @param {Int32Array} slots */
-function isAscending(slots) {
-  for (let rank = 0; rank < slots.length; rank++) if (slots[rank] !== rank) return false;
   return true;
 }
