@@ -41,6 +41,7 @@ final class Planner {
   private Map<String, RoaringBitmap> recordsByFolder = Map.of();
 
   private @Nullable VersionVector position;
+  private @Nullable PlannedRows plannedRows;
   private int rebuildCount;
 
   /** The size of the source before the changes of the running plan. */
@@ -56,6 +57,12 @@ final class Planner {
   /** Brings the catalog up to date with {@code source} in {@code view}. */
   void updateCatalog(TreeView view, Entry source, BooleanSupplier isCancelled) {
     ReplicaSnapshot snapshot = view.getSnapshot();
+    // In a virtual folder, digests decide which of several copies is listed.
+    if (!source.volume().isNone() && plannedRows != null && plannedRows.hasSameEntries(snapshot)) {
+      store.moveDisplacedCopies();
+      plannedRows = PlannedRows.of(snapshot);
+      return;
+    }
     RecordTable table = snapshot.getTable();
     // A rebuilt index numbers the records anew.
     int newRebuildCount = context.replica().getRebuildCount();
@@ -107,6 +114,7 @@ final class Planner {
     recordsByFolder = newRecords;
     fileCount = newFileCount;
     position = snapshot.getVector();
+    plannedRows = PlannedRows.of(snapshot);
     rebuildCount = newRebuildCount;
   }
 
