@@ -72,7 +72,7 @@ interface Responses {
   list: EntryPage;
   missing: Page<MissingEntry>;
   backups: { backups: Backup[] };
-  "backups/files": { entries: unknown[]; next_cursor: string | null };
+  "backups/files": { entries: unknown[]; next_cursor: string | null; incomplete: boolean };
   "backups/lost": LostFiles;
   pins: PinReport;
   "recovery-key": RecoveryKeyState;

@@ -101,9 +101,7 @@ final class BackupHost implements BackupSource, AutoCloseable {
     if (open == null || query.position().isNone()) {
       open = worker.runCommand(this::updateCatalog);
     }
-    return query
-        .readPage(open.store.catalog.index, history -> isVisibleTo(history, reader))
-        .encode();
+    return query.readPage(open.store.catalog, history -> isVisibleTo(history, reader)).encode();
   }
 
   @Override

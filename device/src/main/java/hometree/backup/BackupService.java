@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupService implements AutoCloseable {
   /** Entries that are read from {@code volume}; {@code nextCursor} is null on the last page. */
-  public record RestorePage(Id volume, List<RestoredFile> files, @Nullable String nextCursor) {}
+  public record RestorePage(
+      Id volume, List<RestoredFile> files, @Nullable String nextCursor, boolean isIncomplete) {
+    public static final String INCOMPLETE_MESSAGE =
+        "the backup began after that time, or its versions have expired, so files that were overwritten or deleted since may be absent; try a later time";
+  }
 
   /** {@code subdirectory} is one name below {@code Backups}, or empty. */
   private record Target(Id volume, String subdirectory) {}
@@ -179,7 +183,8 @@ public final class BackupService implements AutoCloseable {
     return new RestorePage(
         backup.volume(),
         result.files().stream().map(file -> file.withPrefix(part.outerPath())).toList(),
-        next == null ? null : next.backup().id() + ":" + result.nextPosition());
+        next == null ? null : next.backup().id() + ":" + result.nextPosition(),
+        result.isIncomplete());
   }
 
   @Override

@@ -93,6 +93,10 @@ final class Catalog {
     }
   }
 
+  boolean isEmpty() {
+    return segmentNames.isEmpty();
+  }
+
   /** Writes the whole index as new segments, which also replaces any that are damaged. */
   void compactSegments() {
     List<FileChange> deletions =
@@ -111,9 +115,9 @@ final class Catalog {
         String.format(
             Locale.ROOT, "%012d-%08x", nextNumber++, ThreadLocalRandom.current().nextInt());
     ByteWriter writer = state.encodeSettings(new ByteWriter().writeVarint(FORMAT_VERSION));
+    state.encodeCompleteSince(writer.writeList(histories, FileHistory::encode));
     try (StagedFile file = directory.stageFile()) {
-      file.write(
-          ByteBuffer.wrap(writer.writeList(histories, FileHistory::encode).toChecksummedArray()));
+      file.write(ByteBuffer.wrap(writer.toChecksummedArray()));
       var _ = file.finish(System.currentTimeMillis());
       directory.applyChange(new FileChange.Put(file, resolveSegment(name), null));
     }
@@ -142,7 +146,9 @@ final class Catalog {
           "a newer hometree wrote " + path + "; upgrade this device");
     }
     state.decodeSettings(reader);
-    index.applySegment(name, reader.readList(FileHistory::decode), state);
+    List<FileHistory> histories = reader.readList(FileHistory::decode);
+    state.decodeCompleteSince(reader);
+    index.applySegment(name, histories, state);
   }
 
   private VolumePath resolveSegment(String name) {

@@ -39,7 +39,9 @@ final class CatalogIndex {
     ByteReader reader = new ByteReader(value);
     state.decodeSettings(reader);
     state.decodeCounts(reader);
-    return reader.readString();
+    String segmentName = reader.readString();
+    state.decodeCompleteSince(reader);
+    return segmentName;
   }
 
   @Nullable FileHistory findHistory(Id file) {
@@ -91,6 +93,7 @@ final class CatalogIndex {
     }
     ByteWriter value =
         state.encodeCounts(state.encodeSettings(new ByteWriter())).writeString(segmentName);
+    state.encodeCompleteSince(value);
     additions.add(new Mutation(startKey('s').toByteArray(), value.toByteArray()));
     removals.addAll(additions);
     store.write(removals, false);

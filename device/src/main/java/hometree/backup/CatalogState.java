@@ -19,6 +19,9 @@ final class CatalogState {
   /** The last file that the running scrub has verified, or {@link Id#NONE}. */
   Id scrubPosition = Id.NONE;
 
+  /** When the backup began, or the latest end of an expired span. Earlier states may lack files. */
+  volatile long completeSinceMillis = Long.MIN_VALUE;
+
   /** Adds {@code history} to the counts {@code factor} times, which is 1 or -1. */
   void countHistory(@Nullable FileHistory history, int factor) {
     if (history != null && !history.spans().isEmpty()) {
@@ -49,6 +52,19 @@ final class CatalogState {
     retention.decode(reader);
     scrubbedMillis = reader.readSignedVarint();
     scrubPosition = reader.readId();
+  }
+
+  /** Writes the last field of a segment and of the index's state. */
+  ByteWriter encodeCompleteSince(ByteWriter writer) {
+    return completeSinceMillis == Long.MIN_VALUE
+        ? writer
+        : writer.writeSignedVarint(completeSinceMillis);
+  }
+
+  void decodeCompleteSince(ByteReader reader) {
+    if (reader.hasRemaining()) {
+      completeSinceMillis = reader.readSignedVarint();
+    }
   }
 
   ByteWriter encodeCounts(ByteWriter writer) {

@@ -55,6 +55,11 @@ final class OpenBackup implements AutoCloseable {
     this.backup = backup;
     this.isCancelled = isCancelled;
     store = new CopyStore(directory, backup, context.replica().getStore());
+    if (store.catalog.isEmpty()) {
+      store.catalog.state.completeSinceMillis =
+          Retention.limitToHouseholdDate(
+              context.clock().millis(), context.replica().getSnapshot().getHousehold());
+    }
     planner = new Planner(context, store, this::publishHistories);
     fetcher = new Fetcher(context, store, onProgress);
     scrubber = new Scrubber(context, store, onProgress);
@@ -254,6 +259,11 @@ final class OpenBackup implements AutoCloseable {
             history.expireSpans(span -> getRetention().isExpired(span, now, household));
         if (kept.spans().size() < history.spans().size() && !isSourceLost(snapshot, history)) {
           changed.add(kept);
+          CatalogState state = store.catalog.state;
+          history.spans().stream()
+              .filter(span -> !kept.spans().contains(span))
+              .forEach(span ->
+                  state.completeSinceMillis = Math.max(state.completeSinceMillis, span.toMillis()));
         }
       }
       saveHistories(changed);

@@ -18,18 +18,24 @@ import org.jspecify.annotations.Nullable;
  * @param position the last file of the previous page, or {@link Id#NONE}
  */
 record RestoreQuery(String backupId, String path, long millis, Id position) {
-  /** A page may be empty although {@code nextPosition} is not {@link Id#NONE}. */
-  record Result(List<RestoredFile> files, Id nextPosition) {
+  /**
+   * A page may be empty although {@code nextPosition} is not {@link Id#NONE}.
+   *
+   * @param isIncomplete whether the time precedes {@link CatalogState#completeSinceMillis}
+   */
+  record Result(List<RestoredFile> files, Id nextPosition, boolean isIncomplete) {
     byte[] encode() {
       return new ByteWriter()
           .writeList(files, RestoredFile::encode)
           .writeId(nextPosition)
+          .writeBoolean(isIncomplete)
           .toByteArray();
     }
 
     static Result decode(byte[] bytes) {
       ByteReader reader = new ByteReader(bytes);
-      return new Result(reader.readList(RestoredFile::decode), reader.readId());
+      return new Result(
+          reader.readList(RestoredFile::decode), reader.readId(), reader.readBoolean());
     }
   }
 
@@ -38,8 +44,9 @@ record RestoreQuery(String backupId, String path, long millis, Id position) {
 
   private static final int MAX_SCANNED_FILES = 100_000;
 
-  /** Returns the next entries of {@code index} whose histories {@code isVisible} accepts. */
-  Result readPage(CatalogIndex index, Predicate<FileHistory> isVisible) {
+  /** Returns the next entries of {@code catalog} whose histories {@code isVisible} accepts. */
+  Result readPage(Catalog catalog, Predicate<FileHistory> isVisible) {
+    CatalogIndex index = catalog.index;
     List<String> prefix = TreePaths.splitPath(path).stream().map(Names::foldText).toList();
     List<RestoredFile> files = new ArrayList<>();
     int scannedCount = 0;
@@ -57,11 +64,11 @@ record RestoreQuery(String backupId, String path, long millis, Id position) {
           }
         }
         if (files.size() >= MAX_PAGE_FILES || ++scannedCount == MAX_SCANNED_FILES) {
-          return new Result(files, history.file());
+          return new Result(files, history.file(), millis < catalog.state.completeSinceMillis);
         }
       }
     }
-    return new Result(files, Id.NONE);
+    return new Result(files, Id.NONE, millis < catalog.state.completeSinceMillis);
   }
 
   /** Returns the part of {@code spanPath} below {@code prefix}; the name if it is that file. */

@@ -100,6 +100,11 @@ final class Retention {
                 >= keepMillis);
   }
 
+  /** Returns {@code wallMillis}, unless that clock is days ahead of the household's date. */
+  static long limitToHouseholdDate(long wallMillis, Household household) {
+    return Math.min(wallMillis, getReferenceMillis(household) + 2 * DAY_MILLIS);
+  }
+
   private static long getReferenceMillis(Household household) {
     return household.referenceDate().toEpochDay() * DAY_MILLIS;
   }

@@ -393,6 +393,7 @@ paths:
                 properties:
                   volume: { type: string }
                   next_cursor: { type: [string, "null"] }
+                  incomplete: { type: boolean, description: "The backup began after that time, or its versions have expired, so entries may be absent" }
                   entries:
                     type: array
                     items:

@@ -3,6 +3,7 @@ package hometree.cli.command;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.backup.BackupService.RestorePage;
 import hometree.backup.RestoredFile;
 import hometree.cli.client.ApiRequest;
 import hometree.cli.output.CommandException;
@@ -74,23 +75,28 @@ final class BackupRestore {
   /** Restores the entries that {@code request} lists, and returns the exit status. */
   int restoreFiles(ApiRequest request) throws IOException {
     long entryCount = 0;
+    boolean isIncomplete = false;
     try (ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
         ProgressBar progress = new ProgressBar(context.getTerminal())) {
       String cursor = null;
       do {
         JsonNode page = context.getClient().sendRequest(request.withParameter("cursor", cursor));
         restorePage(page, threads);
+        isIncomplete |= page.path("incomplete").asBoolean();
         entryCount += page.path("entries").size();
         progress.showProgress(0, 0, Formats.formatCount(fileCount.get(), "file") + " restored");
         cursor = page.path("next_cursor").textValue();
       } while (cursor != null);
     }
-    if (entryCount == 0) {
+    if (isIncomplete) {
+      context.getTerminal().printError(RestorePage.INCOMPLETE_MESSAGE);
+    } else if (entryCount == 0) {
       throw new CommandException(
           "the backup has nothing at that path and time: check the path, or try a later time");
     }
     result
         .put("destination", outputDirectory.toString())
+        .put("incomplete", isIncomplete)
         .put("file_count", fileCount.get())
         .put("byte_count", byteCount.get());
     context.printResult(
@@ -103,7 +109,7 @@ final class BackupRestore {
                 lackingFiles.isEmpty()
                     ? ""
                     : "; not as they were: " + Formats.formatCount(lackingFiles.size(), "file")));
-    return lackingFiles.isEmpty() ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
+    return lackingFiles.isEmpty() && !isIncomplete ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
   }
 
   private void restorePage(JsonNode page, Executor threads) throws IOException {

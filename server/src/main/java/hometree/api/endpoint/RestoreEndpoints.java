@@ -74,6 +74,7 @@ public final class RestoreEndpoints implements Endpoints {
     exchange.sendJson(json -> {
       json.writeStringField("volume", page.volume().toString());
       json.writeStringField("next_cursor", page.nextCursor());
+      json.writeBooleanField("incomplete", page.isIncomplete());
       Json.writeObjects(json, "entries", page.files(), RestoreEndpoints::writeFile);
     });
   }
@@ -146,6 +147,9 @@ public final class RestoreEndpoints implements Endpoints {
     archive.setLevel(Deflater.NO_COMPRESSION);
     Set<String> takenPaths = new HashSet<>(Set.of(Names.foldText(REPORT_NAME)));
     List<String> problems = new ArrayList<>();
+    if (pages.stream().anyMatch(BackupService.RestorePage::isIncomplete)) {
+      problems.add(BackupService.RestorePage.INCOMPLETE_MESSAGE + "\r\n");
+    }
     for (BackupService.RestorePage page : pages) {
       for (RestoredFile file : page.files()) {
         String path = file.path().replace('\\', '_');

@@ -58,7 +58,7 @@ export function openRestoreDialog({ path, to }) {
     const query = { path: pathInput.value, to, before };
     // A download shows no reason for a refusal.
     const page = await getJson("backups/files", query);
-    if (page.entries.length === 0 && page.next_cursor === null)
+    if (page.entries.length === 0 && page.next_cursor === null && !page.incomplete)
       throw new Error("The backup has nothing at that path and time.");
     saveFile(buildUrl("backups/archive", query));
   }
