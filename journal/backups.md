@@ -45,10 +45,35 @@ The catalog records a change before its bytes arrive, so that a restore can name
 | Restore | 10.5; 29.0; 13.5 | |
 
 The second run waited 149 CPU-seconds for its host. The first backup wins because hundreds of files share a commit of the file system's journal. The change loses: its time includes reconnecting,
-a rescan of the source and about 0.25 s for starting `backup wait`, and each replaced file is kept as a version. It was not profiled, and nothing has been tried. A restore syncs each file on one of eight threads.
+a rescan of the source and about 0.25 s for starting `backup wait`, and each replaced file is kept as a version. A restore syncs each file on one of eight threads.
 
 With `--files 1000000 --median-bytes 100 --heap 256m`, once, in a memory file system on a machine at a load average near 100, the first backup took 750 s and two changes of 1% took 10.9 and 9.2 s.
 Each result equalled its source. A restore of that size was not run.
+
+### Why a 1% change is not ten times faster than rsync
+
+On an idle machine with 32 cores, 100,000 files took 29 s for the first backup and 55 s for rsync, in one run. Each row below has three runs of five changes, from `sync resume` until the API reports no missing copy.
+Every run starts both processes, so its first change is cold. rsync took 1.04 to 1.34 s.
+
+| | Cold, s | Warm, s | The host's CPU-seconds, warm |
+|---|---|---|---|
+| `55c1859c` | 1.52, 2.63, 2.49 | 0.88 to 1.17 | 2.6 to 3.6 |
+| No new plan after the backup's own commits | 2.46, 1.85, 2.57 | 0.94 to 1.06 | 2.4 to 4.0 |
+| Also 32 downloads at once instead of 8 | 2.44, 1.87, 3.05 | 0.85 to 1.06 | 2.4 to 3.8 |
+
+Neither gained anything measurable. The first stays, because a plan walks the whole source, and so grows with it. The second was dropped.
+
+**Profile** (JFR on the host, on a busy machine). Of 534 Java samples, downloads had 45%, plans 27% and commits 25%. Of 420 samples in native calls, fsyncs of directories had 32%, fsyncs of files 21%, and waiting for the owner 24%.
+The 1,000 files lie in 1,000 directories, and each takes a new file, two renames and three fsyncs. They arrive in about six groups, and a group waits for the journal several times in series:
+the old copies, the new files, their names, the catalog and the replicated record.
+
+**Roofline.** A tenth of rsync's time is 0.12 s. Starting a command takes longer than that, and rsync's own 1,000 creations and fsyncs, which keep no version, take most of its 1.2 s.
+The factor of ten needs either a slow walk on rsync's side, as on a cold disk, which was not measured, or one packed file for each group. That would end the rule that a backup consists of plain files.
+
+## A restore that may be incomplete
+
+An independent check restored a time whose versions had expired, and got 58 of 150 files with exit status 0: an expired span leaves no trace. A time before the backup's beginning had the same effect.
+Keeping a span without its copy would name each file, but the catalog would grow for ever. Refusing would withhold the files that remain. The catalog now stores one instant, since which it is complete, and an earlier restore says so and exits with status 3.
 
 ## Wrong guesses
 

@@ -18,6 +18,8 @@ rem Java before version 25 refuses these options, which have no other effect her
 set "version_check=-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching"
 set options=%version_check% "@%library%\jvm\common.options" "@%library%\jvm\%profile%.options" "@%library%\jvm\%profile%-gc.options"
 if "%profile%"=="server" set options=%options% "@%library%\jvm\device.options"
+if "%~1"=="put" set options=%options% "@%library%\jvm\hashing.options"
+if "%~1"=="backup" set options=%options% "@%library%\jvm\hashing.options"
 if defined HOMETREE_SERVICE goto start_service
 "%java%.exe" %options% %HOMETREE_JAVA_OPTS% -cp "%library%\app\*" hometree.cli.command.Main %*
 if %ERRORLEVEL% neq 1 if %ERRORLEVEL% neq 9009 exit /b %ERRORLEVEL%

@@ -48,6 +48,7 @@ exec_jvm() {
     # An open directory can hold millions of entries, which the serial collector would pause for.
     collector_file=$options_directory/server-gc.options
   fi
+  [[ ! ${command_name:-} =~ ^(put|backup)$ ]] || options+=("@$options_directory/hashing.options")
   # The JVM refuses two collectors, whereas for every other option the last value wins.
   [[ ${HOMETREE_JAVA_OPTS:-} =~ \+Use[A-Za-z0-9]+GC ]] || options+=("@${collector_file:-$options_directory/$jvm_profile-gc.options}")
   [[ ! -f $aot_cache || ${HOMETREE_JAVA_OPTS:-} =~ -Xshare|AOT|SharedArchive ]] || options+=("-XX:AOTCache=$aot_cache")

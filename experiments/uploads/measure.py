@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures uploads from a laptop to a NAS beside plain TCP on the same shaped link. Prints JSON lines.
 
-Run it as root from the project's root, after ./hometree has built. See docs/uploads.md for the results.
+Run it as root from the project's root, after ./hometree has built. See docs/performance.md for the results.
 """
 
 import argparse
