@@ -47,6 +47,21 @@ class HostClockSkewTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/x/photo");
   }
 
+  /** A save in place keeps the inode's record, which then names an older content version. */
+  @Test
+  void rotatedCopyIsFollowedThoughTheInodeWasRecordedInTheFuture() throws Exception {
+    runScript("mkdir a; echo beach > a/photo");
+    addVolumes(laptop, "a");
+    setRecordAge(Duration.ofHours(-1));
+    addTag(laptop, "a/photo", "kept");
+    scanAndHash(laptop);
+    setRecordAge(Duration.ZERO);
+    runAndScan(
+        "echo hotel room > a/photo", "cd a; cp -p photo rotated; echo new > new; mv new photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo", "a/rotated");
+  }
+
   @Test
   void nextHostGivesNoTagToAFileThatTookThePathAnHourLater() throws Exception {
     TestDevice nas = tagOnUnsyncedDevice(3);

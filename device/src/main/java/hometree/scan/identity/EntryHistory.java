@@ -86,11 +86,10 @@ public record EntryHistory(List<Revision> revisions) {
   static @Nullable Revision findPropertyBefore(
       ReplicaSnapshot snapshot, RecordKey key, Revision save, Revision replaced) {
     int row = snapshot.findRow(RecordKey.ofEntity(key.subject()));
-    List<Id> laterVersions =
-        readFrom(snapshot.getTable(), row).revisions.stream()
-            .map(Revision::id)
-            .takeWhile(id -> !id.equals(replaced.id()))
-            .toList();
+    List<Id> versions =
+        readFrom(snapshot.getTable(), row).revisions.stream().map(Revision::id).toList();
+    List<Id> laterVersions = versions.stream().takeWhile(id -> !id.equals(replaced.id())).toList();
+    List<Id> earlierVersions = versions.subList(laterVersions.size(), versions.size());
     return findLatestProperty(
         snapshot,
         key,
@@ -99,6 +98,7 @@ public record EntryHistory(List<Revision> revisions) {
           boolean isOfReplaced = !version.isNone() && version.equals(replaced.contentVersion());
           return !isLaterInStream(revision, save)
               && (isOfReplaced
+                  || earlierVersions.contains(version)
                   || (!laterVersions.contains(version) && revision.timestamp() < save.timestamp()));
         });
   }

@@ -30,7 +30,9 @@ final class IgnoredDirectories {
 
   /** Returns whether another device than {@code device} may have excluded {@code write}. */
   boolean mayWithhold(int device, AnnotationWrite write) {
-    return listEnclosing(write.wasWithheld ? everIgnored : ignoredInRound, write).stream()
+    // A detachment can leave a value on the ID that an entry had while it was excluded.
+    boolean mayBeOnExcludedId = write.wasWithheld || model.families.hasNewDetachment(write.target);
+    return listEnclosing(mayBeOnExcludedId ? everIgnored : ignoredInRound, write).stream()
         .anyMatch(directory -> !directory.collectHosts().equals(Set.of(device)));
   }
 

@@ -126,6 +126,11 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
                 && Arrays.equals(original.body().data(), body.data())
                 && snapshot.getAuthor(revision.id()).equals(authors.get(original.id())))
         .map(Revision::id)
+        // A salvage precedes every scan. A later scan can repeat a lost revision exactly.
+        .filter(original ->
+            forks.stream()
+                .noneMatch(
+                    fork -> fork.earlier().equals(original) && snapshot.covers(fork.later())))
         .toList();
   }
 
