@@ -11,9 +11,11 @@ import hometree.node.SessionGate;
 import hometree.node.StateDirectory;
 import hometree.node.StateLock;
 import hometree.replica.Futures;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -66,6 +68,24 @@ public final class ApiClient {
 
   public static ApiClient create(Path home, @Nullable String sessionToken, boolean allowStale) {
     return new ApiClient(home, sessionToken, allowStale);
+  }
+
+  /**
+   * Initializes the libraries of a request on another thread, while the caller parses its
+   * arguments. The first URL opens every jar, in search of a protocol handler.
+   */
+  public static void startInitialization() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("client-initialization")
+        .start(() -> {
+          try {
+            var _ = URI.create("http://127.0.0.1").toURL();
+            Json.parseJson(new ByteArrayInputStream(new byte[] {'0'}));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   /** Passes the {@code rule_warnings} of each later response document to {@code listener}. */

@@ -1,5 +1,6 @@
 package hometree.cli.command;
 
+import hometree.cli.client.ApiClient;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
 import hometree.cli.output.Terminal;
@@ -78,6 +79,7 @@ public final class Main {
     System.setProperty("picocli.disable.closures", "true");
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     String[] typedArguments = Platform.detectPlatform().initializeProcess(Main.class, arguments);
+    ApiClient.startInitialization();
     System.exit(runCommand(Terminal.ofProcess(), System.getenv(), typedArguments));
   }
 

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes JSON trees. Reading avoids {@code ObjectMapper}, which is slow to create. */
@@ -53,7 +54,8 @@ public final class Json {
 
   private static JsonNode parseValue(JsonParser parser, @Nullable JsonToken token)
       throws IOException {
-    return switch (token) {
+    // With "case null", linking the switch would generate classes at each start.
+    return switch (Objects.requireNonNullElse(token, JsonToken.NOT_AVAILABLE)) {
       case START_OBJECT -> {
         ObjectNode object = NODES.objectNode();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -73,7 +75,7 @@ public final class Json {
       case VALUE_NUMBER_FLOAT -> NODES.numberNode(parser.getDoubleValue());
       case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
       case VALUE_NULL -> NODES.nullNode();
-      case null, default -> throw new JsonParseException(parser, "expected a JSON value");
+      default -> throw new JsonParseException(parser, "expected a JSON value");
     };
   }
 }
