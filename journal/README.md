@@ -91,6 +91,7 @@ Each file records one design decision: the problem, every option with its number
 - [Index integrity](index-integrity.md)
 - [Leaving programs' files out of rules](clutter.md)
 - [Listings on segments](segments.md)
+- [Pages and rules at 30 million files](pages-at-scale.md)
 - [Salvaged edits](salvaged-edits.md)
 - [Sealing index pages into files](sealed-pages.md)
 - [Searching and sorting as people type](search.md)

@@ -108,3 +108,17 @@ receiver behind a busy relay tried the origin, found it as slow, and stayed with
 - Tombstones never expire, so the ratios keep rising: the store gains 3.1 MB a year, and passes twice its fresh size in the sixth.
 - A replacement lands in a random directory, which compresses worse than real additions would.
 - Ten years at 200,000 files, shortly after `9a33ddc5`, took the store from 2.36 to 5.39 MB: 2.29 times. It was 1.96 times after six.
+
+## Why 1.5 times is out of reach
+
+After ten years at 200,000 files the store has 5.41 MB against 2.36 fresh, so the target allows 3.54. [`experiments/checkpoint-parts`](../experiments/checkpoint-parts) encodes its checkpoint again without the parts that could expire:
+
+| Chunks | MB | With the manifest's 0.71 MB, times the fresh store |
+|---|---|---|
+| All records | 4.34 | 2.1 |
+| Without 200,000 tombstones | 3.76 | 1.9 |
+| Without history | 4.05 | 2.0 |
+| Without both | 3.47 | 1.8 |
+
+Forgetting every deletion would thus gain a ninth, and need [another winner rule](stored-index.md#deleted-files) while a member that never returns can still contradict one. It was not built, so the simulator had nothing to prove.
+The roofline is the live records themselves: their IDs come from 51,000 streams and no longer form runs, and those streams are the manifest. Only renumbering records could shrink that, and IDs are what annotations and phones refer to.

@@ -59,3 +59,19 @@ selection among copies now read batches, and directories' names pass the same bu
 | `img`, a million matches | 176, 217, 178 | 192, 161, 180 |
 
 The wrong guess was that this would halve word searches. Their time is spread evenly over copying names, scanning them, and folding the few that are not ASCII.
+
+## What still grew with the tree
+
+At 30 million files, a start took 5.6 to 7.5 CPU-seconds until its first page, against 3.7 to 4.2 at 3 million. Its profile had four linear parts, which were removed together:
+
+| Work | Now |
+|---|---|
+| Reading and checking the whole log | A large store reads its tail, and verifies the rest in the background |
+| Checking the stored groups of copies against each directory's volume, 1 s | Only against new rows |
+| Searching all rows for exclusions | Only if a record has ever had that field |
+| Growing the baselines' hash tables step by step | They start at their final size |
+
+A start then took 3.2 to 3.3 CPU-seconds at 30 million files and 2.8 to 3.0 at 3 million, with the first page after 1.7 to 2.2 s and 1.9 s, on 4 cores at a load of 60 to 120.
+
+What remains is fixed. Of the samples, the compilers have 43%, the scanner's baselines 13%, and the main thread 14%: 0.4 s, of which a quarter maps the image and a sixth opens RocksDB.
+That and 0.15 s for the first request are the roofline. The rest competes for the cores, which is why a busy machine or two cores miss 1 s.

@@ -22,3 +22,6 @@ That directory is named after a hash of the jars, so a cache cannot hold outdate
 
 **Packaging.** jpackage was not used. Its native launcher has one fixed set of JVM options, and can neither set the locale nor choose
 a cache per command. The packages hold a jlink runtime and the same `launch.sh` as the checkout, and `dpkg-deb` builds the `.deb`.
+
+**A second thread.** A fifth of the main thread's samples went to the first `URL`, which opens all 44 jars in search of a protocol handler, and a seventh to Jackson's first parser and a switch with `case null`.
+A thread now initializes both while picocli builds its model. In 25 alternating runs of `ls` at a load near 180, the median fell from 570 to 506 ms. Annotations and picocli's model are half of what remains.

@@ -37,6 +37,7 @@ In runs 1 to 4, other work kept the host's load average between 30 and 200, and 
 | 6 | 14 | `4cc79ded` | Yes | 53.4 s | **12.8 s** | Not kept |
 | 7 | 14 | `ee211a57`, with thread dumps | [**No**](bugs/reinstalled-device-lists-old-mtime.md) | 47.3 s | **5.5 s** | **10.8 s** |
 | 8 | 14 | `9eb3631e`: also [folders](bugs/folder-edit-decodes-subtree.md), [verification](bugs/volume-change-verifies-index-per-rule.md) | Yes | 51.3 s | 2.9 s | **9.2 s** |
+| 9 | 14 | `55c1859c` | Yes | **Over 81 s** | **15.0 s** | **13.6 s** |
 
 No run lost a write, returned a wrong byte or went back. A busy host completes fewer writes (10,155 in run 4, against 17,874 on separate machines), which shortens a phone's recovery.
 
@@ -49,5 +50,10 @@ Of those listings, 24 were whole directories of the mount, which [fetched too mu
 The other got its first byte 3.1 s after the request, while its owner was down. The phones read up to 16 GB each from their disks, because their index does not fit their page cache.
 
 Runs 6 to 8 had the host to themselves, and 105, 104 and 54 violations of P2. Most slow listings of run 8 began within 20 s of a start. Two reads waited 3.4 and 4.2 s for a disconnected owner, which was not traced.
+
+Run 9 had the host to itself, and 112 violations of P2 and 2,352 of P4. Those of P4 that were traced have one cause: [nomination by size and kind](copy-evidence.md) selects most small synthetic files, so the devices were still fingerprinting when the check ended, and a wiped device was still renewing content versions.
+The checkpoint grew from 34 to 75 MB. Postponing that work would only hide it from the check, and nominating fewer files would miss copies. In a household of three, its profile is two thirds hashing and generating bytes.
+Most slow listings followed the power loss of all devices. In the 20 s after a start, the compilers take a third of a device's processor time and its scan a quarter.
+Restored devices also refused writes to their volumes for up to 80 s, since a lost scan is given up only after every member has been seen to lack it. The checker has no rule for that wait.
 
 The first listings of 5 to 39 s in the final check were partly the checker's: its first listing has pages of 20 entries, with a pause of 10 ms each.

@@ -104,3 +104,26 @@ The target is 2.5 s and 1.0 s, so both are missed. One profile of each on a busy
 | `39b229e` | 2,805 | 2,332 | 1,085 | 688 | 375 | 1,907 |
 
 The filter of ignore patterns now tests a name's first two characters, since `id_rsa*` had let every `IMG_` through. Its gain was within the noise.
+
+## After the checks for changed disks
+
+A crawl of 500,000 files took 15.7 CPU-seconds against 10.7 on `54846531`, and a rescan 8.0 against 3.5, in single runs on 4 cores of a busy machine.
+
+| Attempt, built together | Samples before |
+|---|---|
+| Ignore patterns are selected by a name's last character and by a literal that they require. Those of exported passwords had sent every `.txt`, `.pdf` and directory through 150 globs | 7 to 10% |
+| The index remembers that a field is absent, instead of searching its dictionary for each file | |
+
+The crawl then took 12.9 to 14.0 CPU-seconds and the rescan 5.3 to 5.6, in three runs; `54846531` took 10.9 and 14.7, and 3.6 and 3.9. **The rescan is still 40% dearer.** Its profile:
+
+| Part | Share |
+|---|---|
+| System calls, the roofline: 1.4 s, or 1.4 million files/s on 4 cores | 26% |
+| Jobs that the crawl had left: copies, sealing and clutter | 14% |
+| Compilers | 13% |
+| Comparing entries, on the one deciding thread | 11% |
+| Checking before and after each listing that the directory is the same one, letter case included | 8% |
+| The collector | 8% |
+| Comparing the inode log with the baselines, before the pass and on the deciding thread | 4% |
+
+The two checks each fix a wrong answer, so they stay.

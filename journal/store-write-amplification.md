@@ -16,10 +16,25 @@ A program replayed the crawl's pattern on one copy: batches in three streams, ba
 | That, split by two bytes | 260 | 3,134; but up to 256 files per compaction of an aged log |
 | Blob files | 160 | 1,853; 725 MB remain for 405 MB of data, without their garbage collection |
 
-Blob files write least, but `verifyChecksum` does not read them, and the salvage reads only tables, so damage to a batch would be found later and repaired less often.
+The smaller first level came first. On real processes at 30 million files it took the NAS from 33.6 to 25.5 GB, up to some minutes after its first compaction. RocksDB's compactions were still 10.2 GB of that, and its flushes 4.0 GB.
 
-On real processes at 30 million files, the NAS wrote 33.6 GB before and 25.5 GB after, in one run each, up to some minutes after its first compaction. RocksDB's compactions are still 10.2 GB of that and its flushes 4.0 GB, so the growth is not yet linear.
-`reclaimSpace` compacts the whole store after each checkpoint; compacting only the deleted ranges was not tried.
+## Blob files, and no checkpoints during a crawl
 
-**Incremental checkpoints were not built.** A chunk codes IDs as ordinals in its manifest's table of streams and refers to hashes in earlier chunks, so reusing one changes the transfer protocol.
-It would also gain little. A checkpoint is due when a fifth of the records have changed, which touches nearly every chunk of 8,192, and those of a first crawl form a geometric series: 54, 134 and 328 MB.
+Blob files had been rejected because `verifyChecksum` does not read them, and the salvage read only tables. Verification now iterates over the values and checks each file's header and footer, and `RocksBlobFiles` parses the files for a salvage.
+They begin once the tables reach 32 MB, so a small store keeps the files that older releases wrote. `BlobFilesTest` damages them.
+
+A crawl also wrote checkpoints of 54, 134 and 328 MB, each as large as the log that it replaced. A checkpoint is now urgent only if the log is twice as large as the next checkpoint would be.
+
+With both changes, which were not measured apart, the NAS of `bench t6 --devices 2 --files 30000000` wrote, in one run:
+
+| Until | GB |
+|---|---|
+| Both devices list every file and capture date | 13.9 |
+| Its first checkpoint, of 344 MB | 15.6 |
+| Its first compaction | **18.0** (25.5 before) |
+
+## Incremental checkpoints were not built
+
+A chunk codes IDs as ordinals in its manifest's table of streams and refers to hashes in earlier chunks, so reusing one changes the transfer protocol. [`experiments/checkpoint-parts`](../experiments/checkpoint-parts) counts what that could save:
+in the store of `bench t14 --files 200000`, the 9,615 changes after the last checkpoint touch 62 of its 64 chunks. Those are random edits, and too few to make a checkpoint due.
+A first crawl writes one checkpoint, which has no predecessor to reuse.

@@ -62,10 +62,12 @@ One device alone, after a clean stop, at 3.3 million files; three alternating st
 | Heap of 256 MB: first page | 5.56, 6.65, 6.69 | 5.24, 6.16, 7.68 |
 
 At 30 million files, a heap of 256 MB listened after 2.3 s and had its first page after 9.7 s; on the laptop the rest was the classification of clutter. Its compaction took 409 s, and it then had 5,000 mappings.
-`status` still waits while a scanner loads its baselines, which took 17 s for the laptop's share of that household.
+`status` waited for 17 s while the laptop loaded its baselines; it now reads counts that need no lock.
 
 [`experiments/maintenance-kills`](../experiments/maintenance-kills) killed that device once during a checkpoint and once during a compaction. After each start, about 90 random pages equalled those of a peer.
 The script then took the compaction's sorting for idleness and called `verify`, whose third index exhausted the heap. No kill hit an image.
+
+`verify` now compares one range of subjects at a time, with as many records as a 64th of the heap has bytes. It decodes the store once per range, so a small device takes longer instead of failing.
 
 ## Deleted files
 
@@ -84,4 +86,5 @@ The script then took the compaction's sorting for idleness and called `verify`, 
 ## Not built: tiered merges
 
 Compaction still copies the whole table. Rows are numbered densely across segments, and every derived structure and cursor relies on that; [sealed-pages.md](sealed-pages.md#compacting-one-segment-at-a-time-was-not-built) has the estimates.
-Its cost per change is constant, because it starts at a third of the records.
+Its cost per change is constant, because it starts at a third of the records. At 30 million files one compaction wrote 2.4 GB, an eighth of [a first crawl](store-write-amplification.md), and it would be needed in any design:
+capture dates replace rows in every segment that has photos. Tiers gained more where a page's cost grew with the number of segments, so [the tables of names](pages-at-scale.md) have them.
