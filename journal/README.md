@@ -148,6 +148,7 @@ Each file records one design decision: the problem, every option with its number
 - [Libraries for the page](page-libraries.md)
 - [Memory that a peer controls](memory-bounds.md)
 - [Modules and packages](module-layout.md)
+- [The structure of a device](structure.md)
 - [One interface for the operating system](platform-interface.md)
 - [One scheduler](scheduler.md)
 - [An idle device](idle-device.md)
