@@ -85,7 +85,7 @@ final class DataSets {
   }
 
   void addBacklog(int changeCount) {
-    spec = new VolumeSpec(spec.seed(), spec.fileCount(), spec.nowSeconds(), spec.cameraOnly(), List.of(changeCount * 4 / 5));
+    spec = new VolumeSpec(spec.seed(), spec.fileCount(), spec.nowSeconds(), spec.cameraOnly(), List.of(changeCount * 4 / 5), spec.churnKind());
     scanWorkload();
     List<Id> ids = fileIds.values().stream().sorted().toList();
     for (int index = 0; index < changeCount / 5; index++) {

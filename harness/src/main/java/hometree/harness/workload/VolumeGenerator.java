@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Fills a {@link VolumeModel}: first the initial files, then each round of churn. */
 final class VolumeGenerator {
@@ -52,6 +53,23 @@ final class VolumeGenerator {
    * deletions and creations for the rest. At most 90% of the existing files change.
    */
   void applyChurn(int changeCount) {
+    switch (spec.churnKind()) {
+      case MIXED -> changeFiles(changeCount);
+      case DELETIONS -> deleteFiles(Math.min(changeCount, model.getFileCount() / 10 * 9));
+      case DIRECTORY_RENAMES ->
+          IntStream.range(1, model.getDirectoryCount())
+              .limit(changeCount)
+              .forEach(model::renameDirectory);
+    }
+  }
+
+  private void deleteFiles(int fileCount) {
+    for (int count = 0; count < fileCount; count++) {
+      model.deleteFile(drawExistingFile(model.getFileIndexLimit()));
+    }
+  }
+
+  private void changeFiles(int changeCount) {
     int existingLimit = model.getFileIndexLimit();
     int totalPercent = EDIT_PERCENT + MOVE_PERCENT + DELETE_PERCENT;
     int touchedCount =

@@ -164,6 +164,13 @@ public final class VolumeModel {
     return directories.size() - 1;
   }
 
+  void renameDirectory(int index) {
+    Directory old = directories.get(index);
+    directories.set(
+        index,
+        new Directory(old.parent(), old.name() + " (old)", old.firstFile(), old.initialCount()));
+  }
+
   void addFile(int directory, FileKind kind, int ageSeconds) {
     fileDirectories.add(directory);
     fileAgeSeconds.add(ageSeconds);

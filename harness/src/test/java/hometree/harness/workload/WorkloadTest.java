@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WorkloadTest {
   private static final VolumeSpec SPEC =
-      new VolumeSpec(7, 100_000, 1_800_000_000L, false, List.of());
+      new VolumeSpec(7, 100_000, 1_800_000_000L, false, List.of(), ChurnKind.MIXED);
 
   @Test
   void generatesUnevenDirectoriesAndRepeatedNames() {

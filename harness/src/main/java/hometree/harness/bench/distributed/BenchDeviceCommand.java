@@ -77,7 +77,7 @@ public final class BenchDeviceCommand implements Callable<Integer> {
     }
     long epochMillis =
         coordinator.gatherValues("epoch", coordinator.getCoordinatorMillis()).getFirst().asLong();
-    GroundTruth truth = new GroundTruth(plans, options.changeCount, epochMillis / 1000);
+    GroundTruth truth = new GroundTruth(plans, options, epochMillis / 1000);
     ObjectNode result = Json.createObject().put("name", plan.name());
     result.set("setup", reportProgress(plan, "setup", device.loadFiles(truth)));
     ReconnectionRound rounds = new ReconnectionRound(options, truth, coordinator, device);

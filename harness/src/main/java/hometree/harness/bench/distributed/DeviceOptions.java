@@ -42,6 +42,14 @@ final class DeviceOptions {
   @Option(names = "--changes", description = "The laptop's backlog.")
   int changeCount = 300_000;
 
+  @Option(names = "--backlog", description = "Its changes: ${COMPLETION-CANDIDATES}.")
+  Backlog backlog = Backlog.MIXED;
+
+  @Option(
+      names = "--laptops",
+      description = "The laptops that return at once, each with a backlog.")
+  int laptopCount = 1;
+
   @Option(
       names = "--outages",
       split = ",",
@@ -83,6 +91,7 @@ final class DeviceOptions {
     Options.requireRange(command, "--port", port, 1, 65_533);
     Options.requireRange(command, "--files", fileCount, 1_000, MAX_FILE_COUNT);
     Options.requireRange(command, "--changes", changeCount, 100, MAX_FILE_COUNT);
+    Options.requireRange(command, "--laptops", laptopCount, 1, deviceCount - 1);
     Options.requireRange(command, "--outage-seconds", outageSeconds, 3, MAX_SECONDS);
     Options.requireRange(command, "--cold-rounds", coldRoundCount, 0, outages.size());
     Options.requireRange(command, "--period", periodSeconds, 1, MAX_SECONDS);

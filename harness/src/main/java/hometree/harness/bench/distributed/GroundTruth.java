@@ -6,6 +6,7 @@ import hometree.harness.bench.load.ListingWorkload;
 import hometree.harness.client.Edit;
 import hometree.harness.verify.AcknowledgedEdits;
 import hometree.harness.verify.Listing;
+import hometree.harness.workload.DeviceClass;
 import hometree.harness.workload.DevicePlan;
 import hometree.harness.workload.StandardFolders;
 import hometree.harness.workload.SyntheticVolume;
@@ -19,16 +20,24 @@ import java.util.stream.IntStream;
 
 /** The files and edits of every device in every round. Rounds count from 1; 0 is the set-up. */
 final class GroundTruth {
-  static final int LAPTOP_INDEX = 1;
   private static final int TAGS_PER_ROUND = 100;
 
   private final List<DevicePlan> plans;
   private final int changeCount;
+  private final Backlog backlog;
+  private final List<Integer> returningIndexes;
   private final long epochSeconds;
 
-  GroundTruth(List<DevicePlan> plans, int changeCount, long epochSeconds) {
+  GroundTruth(List<DevicePlan> plans, DeviceOptions options, long epochSeconds) {
     this.plans = plans;
-    this.changeCount = changeCount;
+    changeCount = options.changeCount;
+    backlog = options.backlog;
+    returningIndexes =
+        IntStream.range(0, plans.size())
+            .filter(index -> plans.get(index).deviceClass() == DeviceClass.LAPTOP)
+            .limit(options.laptopCount)
+            .boxed()
+            .toList();
     this.epochSeconds = epochSeconds;
   }
 
@@ -36,24 +45,35 @@ final class GroundTruth {
     return plans;
   }
 
+  boolean isReturning(int deviceIndex) {
+    return returningIndexes.contains(deviceIndex);
+  }
+
   int countDiskChanges() {
-    return changeCount - BacklogEdits.countEdits(changeCount);
+    return changeCount - backlog.countEdits(changeCount);
   }
 
   VolumeSpec getVolumeSpec(int deviceIndex, int round) {
     VolumeSpec spec = plans.get(deviceIndex).volume();
     List<Integer> churnRounds =
-        Collections.nCopies(deviceIndex == LAPTOP_INDEX ? round : 0, countDiskChanges());
+        Collections.nCopies(isReturning(deviceIndex) ? round : 0, countDiskChanges());
     return new VolumeSpec(
-        spec.seed(), spec.fileCount(), epochSeconds, spec.cameraOnly(), churnRounds);
+        spec.seed(),
+        spec.fileCount(),
+        epochSeconds,
+        spec.cameraOnly(),
+        churnRounds,
+        backlog.churnKind);
   }
 
   BacklogTarget createTarget(int round) {
-    VolumeModel model = buildModel(LAPTOP_INDEX, round);
-    long otherCount =
-        listOtherIndexes().mapToLong(index -> plans.get(index).volume().fileCount()).sum();
+    List<VolumeModel> models =
+        returningIndexes.stream().map(index -> buildModel(index, round)).toList();
+    long fileCount =
+        listOtherIndexes().mapToLong(index -> plans.get(index).volume().fileCount()).sum()
+            + models.stream().mapToLong(VolumeModel::getFileCount).sum();
     return BacklogTarget.ofLaptop(
-        plans.get(LAPTOP_INDEX), model, otherCount + model.getFileCount(), getMarker(round));
+        plans.get(returningIndexes.getFirst()), models.getFirst(), fileCount, getMarker(round));
   }
 
   ListingWorkload createListingWorkload() {
@@ -67,9 +87,12 @@ final class GroundTruth {
   /** Returns the laptop's backlog of edits, or the tags that another device adds in the round. */
   List<Edit> createEdits(List<String> ids, int deviceIndex, int round) {
     long seed = (long) round * plans.size() + deviceIndex;
-    if (deviceIndex == LAPTOP_INDEX) {
-      return BacklogEdits.createEdits(
-          ids, BacklogEdits.countEdits(changeCount), "trip-" + round, seed);
+    if (isReturning(deviceIndex)) {
+      // Concurrent notes would have no one right value.
+      return BacklogEdits.createEdits(ids, backlog.countEdits(changeCount), "trip-" + round, seed)
+          .stream()
+          .filter(edit -> edit.set().isEmpty() || deviceIndex == returningIndexes.getFirst())
+          .toList();
     }
     return new SplittableRandom(seed)
         .ints(TAGS_PER_ROUND, 0, ids.size())
@@ -110,6 +133,6 @@ final class GroundTruth {
   }
 
   private IntStream listOtherIndexes() {
-    return IntStream.range(0, plans.size()).filter(index -> index != LAPTOP_INDEX);
+    return IntStream.range(0, plans.size()).filter(index -> !isReturning(index));
   }
 }

@@ -60,7 +60,7 @@ final class ReconnectionRound {
     this.plan = truth.getPlans().get(options.index);
     this.listings = truth.createListingWorkload();
     this.ids = BenchHousehold.sampleFileIds(client, truth.getPlans().getFirst());
-    this.isLaptop = options.index == GroundTruth.LAPTOP_INDEX;
+    this.isLaptop = truth.isReturning(options.index);
   }
 
   /** Runs round number {@code round}, from 1, and returns this device's timeline. */
@@ -68,7 +68,8 @@ final class ReconnectionRound {
     Outage outage = options.outages.get(round - 1);
     BacklogTarget target = truth.createTarget(round);
     edits.addAll(truth.createEdits(ids, options.index, round));
-    boolean isSleeper = outage == Outage.TWO_AWAKE && options.index >= FIRST_SLEEPER_INDEX;
+    boolean isSleeper =
+        outage == Outage.TWO_AWAKE && !isLaptop && options.index >= FIRST_SLEEPER_INDEX;
     boolean isDisconnected = isLaptop || isSleeper;
     boolean isFrozen = isSleeper || (isLaptop && outage == Outage.WAKE);
     Edit marker = GroundTruth.createMarkerEdit(ids, options.index, round);
