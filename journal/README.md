@@ -137,6 +137,7 @@ Each file records one design decision: the problem, every option with its number
 - [The review of 0.2.0](review-of-0.2.0.md)
 - [The simulator, and what it found](simulator.md)
 - [Timing a reconnection as it happens at home](home-benchmark.md)
+- [Forwarding a backlog before it is applied](forwarding.md)
 - [Where the time of a reconnection goes](where-the-time-goes.md)
 - [Timing the clients](client-timings.md)
 

@@ -42,6 +42,11 @@ public final class BatchQueue {
     return byteCount;
   }
 
+  public boolean contains(Batch batch) {
+    TreeMap<Long, Batch> batches = streams.get(batch.getFirst().stream());
+    return batches != null && batch.equals(batches.get(batch.getFirst().sequence()));
+  }
+
   void removeAll(List<Batch> removedBatches) {
     for (Batch batch : removedBatches) {
       TreeMap<Long, Batch> batches = streams.get(batch.getFirst().stream());

@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One device's copy of all records. Local writes and received batches share a group commit: they
- * are made durable, then applied to the index, and only then published, acknowledged or forwarded.
+ * are made durable, then applied to the index, and only then published, acknowledged or announced.
  *
  * <p>Public methods are thread-safe. The others must be called from the apply thread.
  */

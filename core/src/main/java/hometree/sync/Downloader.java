@@ -42,7 +42,6 @@ final class Downloader {
 
   private static final long MIN_HEDGE_DELAY_NANOS = 50_000_000;
   private static final int RECOVERY_WINDOW_FACTOR = 4;
-  private static final int MAX_QUEUED_COMMITS_PER_STREAM = 4;
 
   /**
    * About the rate at which two cores apply batches that are not stripped. On a faster link,
@@ -58,6 +57,7 @@ final class Downloader {
   private final Collection<PeerSession> sessions;
   private final StateTransfer transfer;
   private final Recovery recovery;
+  private final Forwarder forwarder;
   private final LoadSignal load;
 
   /** By stream, in the order of their turns. */
@@ -79,7 +79,9 @@ final class Downloader {
       StreamDirectory directory,
       Collection<PeerSession> sessions,
       StateTransfer transfer,
-      Recovery recovery) {
+      Recovery recovery,
+      Forwarder forwarder) {
+    this.forwarder = forwarder;
     this.replica = replica;
     this.environment = replica.environment;
     this.directory = directory;
@@ -106,6 +108,7 @@ final class Downloader {
                   batch.getFirst().stream(), _ -> new StreamDownload(environment.limits()))
               .lastSource =
           peer;
+      forwarder.addBatch(batch);
       replica.receive(batch);
     }
   }
@@ -128,8 +131,9 @@ final class Downloader {
         // The range is gone if the peer had stalled, but its batches may still be the next ones.
         response.batches().forEach(batch -> acceptBatch(peer, batch));
         acceptDeliveries(first.stream(), download);
+        forwarder.sendOffers(first.stream());
       }
-      case BUSY -> {}
+      case BUSY -> peer.receivedOffers.removeStream(first.stream());
       case TRIMMED -> {
         if (downloads.get(first.stream()) == download) {
           // A state transfer starts once every holder has answered for one stream, which must not
@@ -277,7 +281,12 @@ final class Downloader {
     if (!hasQueueSpace(stream, queuedCount)) {
       return false;
     }
-    List<PeerSession> sources = listSources(firstMissing, holders);
+    // A crawl that the link keeps up with stays below one commit.
+    if (lastSequence - firstMissing.sequence() >= environment.limits().commitChanges()
+        && holders.stream().anyMatch(peer -> !peer.isStalled())) {
+      load.recordBacklog();
+    }
+    List<PeerSession> sources = listSources(download, firstMissing, holders);
     boolean isBulk = lastSequence - firstMissing.sequence() >= environment.limits().bulkChanges();
     if (isBulk) {
       sources.forEach(peer -> peer.measureRoundTrip(getNanos()));
@@ -290,7 +299,7 @@ final class Downloader {
     if (first > lastSequence || !(isNext || hasBufferSpace())) {
       return false;
     }
-    sources.removeIf(peer -> peer.getSequence(stream) < first);
+    sources.removeIf(peer -> getServableSequence(peer, download, stream) < first);
     if (isBulk || !isNext) {
       sources.removeIf(peer -> !hasWindowSpace(peer, stream, requestCount));
     }
@@ -298,12 +307,8 @@ final class Downloader {
     if (source == null) {
       return false;
     }
-    // A crawl that the link keeps up with stays below one commit.
-    if (lastSequence - first >= environment.limits().commitChanges()) {
-      load.recordBacklog();
-    }
-    Range range =
-        download.addRange(first, source.getSequence(stream), source.channel.getRangeBytes());
+    long maxLast = Math.min(lastSequence, getServableSequence(source, download, stream));
+    Range range = download.addRange(first, maxLast, source.channel.getRangeBytes());
     requestRange(source, download, range, firstMissing);
     return true;
   }
@@ -319,7 +324,8 @@ final class Downloader {
       long waitNanos = measureSilenceNanos(range) - MIN_HEDGE_DELAY_NANOS;
       if (!range.isDelivered() && waitNanos > 0) {
         List<PeerSession> others = new ArrayList<>(sources);
-        others.removeIf(peer -> peer.getSequence(firstMissing.stream()) < range.last);
+        others.removeIf(
+            peer -> getServableSequence(peer, download, firstMissing.stream()) < range.last);
         others.removeAll(range.sources);
         PeerSession other = findFastest(download, others);
         if (other != null
@@ -366,14 +372,33 @@ final class Downloader {
   }
 
   /**
-   * Returns the {@code holders} that may be asked now; starts a state transfer if no log can help.
+   * An offer adds a source, but never a change to download: only a peer's vector does, from which
+   * this device also learns of a rollback.
    */
-  private List<PeerSession> listSources(Id first, List<PeerSession> holders) {
+  private long getServableSequence(PeerSession peer, StreamDownload download, long stream) {
+    return download.acceptsStripped && !recovery.isRecovering()
+        ? peer.getServableSequence(stream)
+        : peer.getSequence(stream);
+  }
+
+  /**
+   * Returns the {@code holders} and the forwarding peers that may be asked now; starts a state
+   * transfer if no log can help.
+   */
+  private List<PeerSession> listSources(
+      StreamDownload download, Id first, List<PeerSession> holders) {
     holders.removeIf(peer -> peer.isStalled());
     List<PeerSession> sources = new ArrayList<>(holders);
     sources.removeIf(peer -> peer.requests.isTrimmed(first));
     if (sources.isEmpty() && !holders.isEmpty() && !isAwaitingHello()) {
       transfer.start(first, holders);
+    }
+    for (PeerSession peer : sessions) {
+      if (!peer.covers(first)
+          && getServableSequence(peer, download, first.stream()) >= first.sequence()
+          && !peer.isStalled()) {
+        sources.add(peer);
+      }
     }
     long now = environment.getMonotonicMillis();
     sources.removeIf(peer -> peer.requests.isBusy(first.stream(), now));
@@ -463,8 +488,7 @@ final class Downloader {
    */
   private boolean hasQueueSpace(long stream, long queuedCount) {
     if (replica.receivedBatches.getByteCount() < MemoryLimits.MAX_QUEUED_BYTES) {
-      return queuedCount
-          < (long) MAX_QUEUED_COMMITS_PER_STREAM * environment.limits().commitChanges();
+      return true;
     }
     StreamHeader header = directory.find(stream);
     return queuedCount == 0 && header != null && replica.getSnapshot().covers(header.predecessor());

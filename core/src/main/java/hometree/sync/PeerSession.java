@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * One connection to a peer. {@link #receive} and {@link #close} are for the transport. Thread-safe,
- * except that {@link #vector} and {@link #requests} belong to the apply thread.
+ * except that {@link #vector}, {@link #requests} and the offers belong to the apply thread.
  */
 public final class PeerSession {
   /**
@@ -41,6 +41,8 @@ public final class PeerSession {
   final FailureDetector failureDetector;
   final PeerVector vector;
   final RequestWindow requests = new RequestWindow();
+  final OfferedSequences receivedOffers = new OfferedSequences();
+  final OfferedSequences sentOffers = new OfferedSequences();
 
   private final Inbox inbox;
   private final PeerLink link;
@@ -177,6 +179,11 @@ public final class PeerSession {
 
   long getSequence(long stream) {
     return vector.getSequence(stream);
+  }
+
+  /** Returns the last change of {@code stream} that the peer holds or has offered. */
+  long getServableSequence(long stream) {
+    return Math.max(getSequence(stream), receivedOffers.getSequence(stream));
   }
 
   boolean covers(Id id) {

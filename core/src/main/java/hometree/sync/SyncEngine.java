@@ -33,6 +33,7 @@ import hometree.sync.peer.Message.Hello;
 import hometree.sync.peer.Message.Holders;
 import hometree.sync.peer.Message.ManifestRequest;
 import hometree.sync.peer.Message.ManifestResponse;
+import hometree.sync.peer.Message.Offer;
 import hometree.sync.peer.Message.PaddingRequest;
 import hometree.sync.peer.Message.PaddingResponse;
 import hometree.sync.peer.Message.Ping;
@@ -71,6 +72,7 @@ public final class SyncEngine {
   private final BackoffTimer timer;
   private final Compactor compactor;
   private final LoadSignal load;
+  private final Forwarder forwarder;
   private final Uploader uploader;
   private final StateTransfer transfer;
   private final Downloader downloader;
@@ -103,9 +105,10 @@ public final class SyncEngine {
     recovery = new Recovery(replica);
     load = replica.environment.scheduler().getLoad();
     compactor = new Compactor(replica, vector -> confirmations.computeTrimmable(vector, sessions));
-    uploader = new Uploader(replica, sessions, compactor);
+    forwarder = new Forwarder(replica, sessions);
+    uploader = new Uploader(replica, sessions, compactor, forwarder);
     transfer = new StateTransfer(replica, sessions);
-    downloader = new Downloader(replica, directory, sessions, transfer, recovery);
+    downloader = new Downloader(replica, directory, sessions, transfer, recovery, forwarder);
     announcer = new Announcer(replica, sessions);
     pacer = new WritePacer(replica.environment, sessions);
     forkDetector = new ForkDetector(replica, directory);
@@ -342,6 +345,7 @@ public final class SyncEngine {
       case Hello hello -> handleHello(peer, hello);
       case Status peerStatus -> handleStatus(peer, peerStatus);
       case Have have -> addPeerEntries(peer, have.entries().getEntries());
+      case Offer(Id last) -> peer.receivedOffers.setSequence(last.stream(), last.sequence());
       case Headers headers -> handleHeaders(peer, headers.headers());
       case BatchResponse response -> {
         response.batches().forEach(forkDetector::observeBatch);
@@ -456,6 +460,7 @@ public final class SyncEngine {
     readiness.checkStartupGrace();
     readiness.salvageIfDue();
     replica.settleFailedWrites(now);
+    forwarder.removeUnqueuedBatches();
     transfer.tick(now);
     downloader.sendAllRequests();
     if (transfer.isRunning()) {
@@ -498,6 +503,7 @@ public final class SyncEngine {
           && !receivedBatches.isEmpty()) {
         load.recordBacklog(); // Applying may outlast the download.
       }
+      forwarder.removeBatches(receivedBatches);
       announcer.announceCommit(localBatches, receivedBatches);
       localBatches.forEach(pacer::recordLocalBatch);
       localBatches.forEach(batch -> compactor.recordBatch(batch.getChangeCount()));
@@ -518,6 +524,7 @@ public final class SyncEngine {
     @Override
     public void onInvalidBatch(Batch batch, MalformedDataException cause) {
       PeerSession source = downloader.findLastSource(batch.getFirst().stream());
+      forwarder.removeUnqueuedBatches();
       if (batch.isStripped()) {
         downloader.requestFullBatches(batch.getFirst().stream());
       } else if (source != null) {

@@ -11,7 +11,6 @@ import hometree.replica.MemoryLimits;
 import hometree.replica.Replica;
 import hometree.runtime.LoadSignal;
 import hometree.store.log.Batch;
-import hometree.store.log.ChangeLog;
 import hometree.store.log.CheckpointStore;
 import hometree.store.log.ChunkCodec;
 import hometree.store.log.HashRanges;
@@ -32,12 +31,13 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers peers' requests from the published snapshot and the store. Thread-safe: it runs on the
- * connections' threads, so a request never waits for a commit.
+ * Answers peers' requests from the published snapshot, the store and the {@link Forwarder}.
+ * Thread-safe: it runs on the connections' threads, so a request never waits for a commit.
  */
 final class Uploader {
   private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
@@ -49,11 +49,14 @@ final class Uploader {
   private final Replica replica;
   private final Collection<PeerSession> sessions;
   private final Compactor compactor;
+  private final Forwarder forwarder;
   private final LoadSignal load;
   private final UploadLeases leases;
 
   /** {@code sessions} must be thread-safe. */
-  Uploader(Replica replica, Collection<PeerSession> sessions, Compactor compactor) {
+  Uploader(
+      Replica replica, Collection<PeerSession> sessions, Compactor compactor, Forwarder forwarder) {
+    this.forwarder = forwarder;
     this.sessions = sessions;
     leases = new UploadLeases(replica.environment, sessions);
     this.replica = replica;
@@ -82,10 +85,12 @@ final class Uploader {
       return new BatchResponse(first, Outcome.BUSY, List.of());
     }
     Limits limits = replica.environment.limits();
-    // The store may already hold later batches whose sync has not finished.
-    long lastSequence = replica.getSnapshot().getSequence(first.stream());
+    long lastSequence =
+        Math.max(
+            forwarder.findLastSequence(first.stream()),
+            replica.getSnapshot().getSequence(first.stream()));
     StreamHeader header = replica.getSnapshot().findStreamHeader(first.stream());
-    boolean isOrigin = header == null || header.device().equals(replica.getDeviceId());
+    boolean isOrigin = header != null && header.device().equals(replica.getDeviceId());
     if (lastSequence - request.heldSequence() > limits.bulkChanges()) {
       long nowNanos = replica.environment.monotonicNanos().getAsLong();
       sessions.forEach(session -> session.measureRoundTrip(nowNanos));
@@ -100,20 +105,29 @@ final class Uploader {
     }
     List<Batch> batches = List.of();
     try {
-      ChangeLog log = replica.storage.log;
-      Id start =
-          first.sequence() == request.heldSequence() + 1 ? first : log.findBatchBoundary(first);
+      Id start = first.sequence() == request.heldSequence() + 1 ? first : findBatchBoundary(first);
       long changeCount = request.changeCount() - (start.sequence() - first.sequence());
       if (changeCount <= 0) {
         return new BatchResponse(first, Outcome.SERVED, List.of());
       }
-      batches =
-          log.readBatches(
-              start,
-              lastSequence,
-              Math.min(request.creditBytes(), PeerChannel.MAX_CREDIT_BYTES),
-              (int) Math.min(changeCount, (long) COMMITS_PER_RESPONSE * limits.commitChanges()),
-              batch -> request.acceptsStripped() ? batch.stripInheritedValues() : batch);
+      int maxBytes = Math.min(request.creditBytes(), PeerChannel.MAX_CREDIT_BYTES);
+      int maxChanges =
+          (int) Math.min(changeCount, (long) COMMITS_PER_RESPONSE * limits.commitChanges());
+      UnaryOperator<Batch> converter =
+          batch -> request.acceptsStripped() ? batch.stripInheritedValues() : batch;
+      // Read first: a batch leaves the forwarder only after its snapshot is published.
+      List<Batch> forwarded = forwarder.readBatches(start, maxBytes, maxChanges, converter);
+      // The store may already hold later batches whose sync has not finished.
+      long appliedSequence = replica.getSnapshot().getSequence(first.stream());
+      if (start.sequence() <= appliedSequence) {
+        batches =
+            replica.storage.log.readBatches(
+                start, appliedSequence, maxBytes, maxChanges, converter);
+      } else if (forwarded.isEmpty()) {
+        return new BatchResponse(first, Outcome.BUSY, List.of());
+      } else {
+        batches = forwarded;
+      }
     } catch (HometreeException e) {
       reportDamage(e);
     }
@@ -126,6 +140,11 @@ final class Uploader {
       }
     }
     return new BatchResponse(first, batches.isEmpty() ? Outcome.TRIMMED : Outcome.SERVED, batches);
+  }
+
+  private Id findBatchBoundary(Id id) {
+    Id boundary = forwarder.findBatchBoundary(id);
+    return boundary.equals(id) ? replica.storage.log.findBatchBoundary(id) : boundary;
   }
 
   Message answer(ManifestRequest request) {

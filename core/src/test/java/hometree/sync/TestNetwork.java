@@ -113,6 +113,14 @@ public final class TestNetwork {
     /** Added to every frame that this device sends or receives. */
     long delayMillis;
 
+    /** How long each change of a commit occupies the apply thread. */
+    long applyNanosPerChange;
+
+    private long appliedChangeCount;
+
+    private final Queue<Runnable> delayedApplyTasks = new ArrayDeque<>();
+    private long applyFreeAtNanos;
+
     public long sentBytes;
     int sentFrameCount;
     public long clockOffsetMillis;
@@ -125,13 +133,29 @@ public final class TestNetwork {
           new Environment(
               () -> nowNanos / 1_000_000 + clockOffsetMillis,
               random.split(),
-              tasks::add,
+              task -> tasks.add(applyNanosPerChange == 0 ? task : () -> delayApplyTask(task)),
               new Scheduler(new ManualTaskRunner(() -> nowNanos, tasks::add), Integer.MAX_VALUE),
               allocator,
               limits);
       replica = Replica.open(store, new DeviceId(0, number), environment);
       engine = new SyncEngine(replica, streamCapacityBytes);
       engine.endStartupGrace();
+      replica.addListener(snapshot -> {
+        long changeCount = snapshot.getChangeCount() - appliedChangeCount;
+        appliedChangeCount += changeCount;
+        applyFreeAtNanos = nowNanos + changeCount * applyNanosPerChange;
+      });
+    }
+
+    private void delayApplyTask(Runnable task) {
+      delayedApplyTasks.add(task);
+      runDelayedApplyTasks();
+    }
+
+    private void runDelayedApplyTasks() {
+      while (nowNanos >= applyFreeAtNanos && !delayedApplyTasks.isEmpty()) {
+        delayedApplyTasks.remove().run();
+      }
     }
   }
 
@@ -218,6 +242,7 @@ public final class TestNetwork {
         devices.stream().filter(device -> device.isRunning).forEach(device -> device.engine.tick());
       }
       for (Device device : devices) {
+        device.runDelayedApplyTasks();
         if (!device.busyDownlinks.isEmpty()) {
           device.busyDownlinks.remove().useDownlinkForOneMillisecond();
         }

@@ -83,6 +83,12 @@ public sealed interface Message {
   /** The entries of the sender's compressed vector that advanced since it last announced them. */
   record Have(VersionVector entries) implements Message {}
 
+  /**
+   * The sender can answer requests up to {@code last}, possibly with stripped batches. It has not
+   * saved them, so this confirms nothing, and it may answer {@code BUSY} instead.
+   */
+  record Offer(Id last) implements Message {}
+
   /** Asks for the header of each stream and its predecessors, up to {@code depth} per stream. */
   record HeaderRequest(List<Long> streams, int depth) implements Message {
     /** Enough for a device that was away for a few days. */

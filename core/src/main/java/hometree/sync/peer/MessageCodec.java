@@ -24,6 +24,7 @@ import hometree.sync.peer.Message.Hello;
 import hometree.sync.peer.Message.Holders;
 import hometree.sync.peer.Message.ManifestRequest;
 import hometree.sync.peer.Message.ManifestResponse;
+import hometree.sync.peer.Message.Offer;
 import hometree.sync.peer.Message.Outcome;
 import hometree.sync.peer.Message.PaddingRequest;
 import hometree.sync.peer.Message.PaddingResponse;
@@ -62,6 +63,7 @@ public final class MessageCodec {
   private static final int PADDING_REQUEST = 20;
   private static final int PADDING_RESPONSE = 21;
   private static final int SKEWS = 22;
+  private static final int OFFER = 23;
 
   private MessageCodec() {}
 
@@ -77,6 +79,7 @@ public final class MessageCodec {
               m.status());
       case Status m -> writeStatus(out.writeByte(STATUS), m);
       case Have m -> out.writeByte(HAVE).writeVector(m.entries());
+      case Offer m -> out.writeByte(OFFER).writeId(m.last());
       case HeaderRequest m ->
           out.writeByte(HEADER_REQUEST)
               .writeList(m.streams(), ByteWriter::writeLong)
@@ -142,6 +145,7 @@ public final class MessageCodec {
           case HELLO -> new Hello(in.readVector(), in.readVector(), in.readLong(), readStatus(in));
           case STATUS -> readStatus(in);
           case HAVE -> new Have(in.readVector());
+          case OFFER -> new Offer(in.readId());
           case HEADER_REQUEST ->
               new HeaderRequest(
                   in.readList(ByteReader::readLong), in.readCount(HeaderRequest.MAX_DEPTH));

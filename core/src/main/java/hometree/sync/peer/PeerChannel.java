@@ -34,6 +34,7 @@ public final class PeerChannel {
   private double nanosPerByte;
   private int rateSampleCount;
   private long handlingDelayNanos;
+  private long lastHandledNanos = Long.MIN_VALUE;
   private long deliveredBytes;
   private boolean wasFast;
   private long intervalBytes;
@@ -110,7 +111,13 @@ public final class PeerChannel {
   public synchronized void recordResponse(
       long byteCount, long sentAtNanos, long receivedAtNanos, long handledAtNanos) {
     recordRoundTrip(receivedAtNanos - sentAtNanos);
-    handlingDelayNanos = Math.max(handledAtNanos - receivedAtNanos, handlingDelayNanos * 7 / 8);
+    // The responses that waited for one commit are handled together, and count as one sample.
+    boolean isNewSample = receivedAtNanos >= lastHandledNanos;
+    handlingDelayNanos =
+        Math.max(
+            handledAtNanos - receivedAtNanos,
+            isNewSample ? handlingDelayNanos * 7 / 8 : handlingDelayNanos);
+    lastHandledNanos = handledAtNanos;
     if (byteCount >= MIN_RATE_SAMPLE_BYTES) {
       long startNanos = Math.max(sentAtNanos + minRoundTripNanos, lastResponseNanos);
       double sample = Math.max(1, (double) (receivedAtNanos - startNanos) / byteCount);
