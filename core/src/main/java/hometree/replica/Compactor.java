@@ -180,8 +180,8 @@ public final class Compactor {
       writeCheckpoint(snapshot, () -> {});
     } else if (nowMillis >= verifyStoreAtMillis) {
       verifyStore();
-    } else if (isCompactionUrgent) {
-      compactIndex(snapshot, nowMillis, () -> {});
+    } else if (isCompactionUrgent && !load.hasUrgentBacklog()) {
+      compactIndex(snapshot, nowMillis, this::requireNoUrgentBacklog);
     } else if (isQuiet() && compaction == null && replica.storage.images.isWriteDue(snapshot)) {
       // This precedes the long jobs, so that a crash during them costs no rebuild.
       runJob(
@@ -272,6 +272,12 @@ public final class Compactor {
   private void requireQuiet() {
     if (!isQuiet() && !isCheckpointRequested) {
       throw new CancellationException("bulk traffic needs the processor");
+    }
+  }
+
+  private void requireNoUrgentBacklog() {
+    if (load.hasUrgentBacklog()) {
+      throw new CancellationException("a reconnection needs the processor");
     }
   }
 

@@ -56,7 +56,6 @@ public final class RecoveryService {
   public List<Announcement> listAnnouncements() {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     Identity identity = devices.getIdentity();
-    Set<DeviceId> retired = devices.getMembership().retired();
     List<Announcement> announcements = new ArrayList<>();
     List<Statement> statements = MembershipRecords.readStatements(snapshot);
     List<DeviceId> knownKeys = new ArrayList<>(identity.log().keys());
@@ -74,7 +73,8 @@ public final class RecoveryService {
           && author != null
           && !knownKeys.contains(statement.getSigner())) {
         String name = snapshot.getHousehold().getDeviceName(author);
-        announcements.add(new Announcement(statement.getSigner(), name, retired.contains(author)));
+        boolean isRetired = devices.getMembership().retired().contains(author);
+        announcements.add(new Announcement(statement.getSigner(), name, isRetired));
       }
     }
     return announcements.stream().distinct().toList();

@@ -256,7 +256,9 @@ public final class CopyComparer {
     }
 
     private boolean isExpired() {
-      return monotonicMillis.getAsLong() >= deadlineMillis || isPaused.getAsBoolean();
+      return monotonicMillis.getAsLong() >= deadlineMillis
+          || isPaused.getAsBoolean()
+          || replica.environment.scheduler().getLoad().hasUrgentBacklog();
     }
 
     /** Removes the next file from its queue, and returns it unless it has been replaced. */
