@@ -249,8 +249,10 @@ public final class LinkArray {
   private void copyStoredPage(int pageIndex, ByteBuffer page) {
     int[] sums = blockSums;
     int start = pageIndex << PAGE_SHIFT;
-    for (int offset = getStoredLength(pageIndex) - 1; offset >= 0; offset--) {
-      int stored = getStoredValue(start + offset) + 1;
+    StoredLinks links = storedLinks;
+    int[] values = links == null ? new int[0] : links.readPage(pageIndex);
+    for (int offset = 0; offset < values.length; offset++) {
+      int stored = values[offset] + 1;
       page.putInt(offset * Integer.BYTES, stored);
       sums[(start + offset) >>> BLOCK_SHIFT] += stored;
     }

@@ -55,13 +55,13 @@ public final class RecordTable {
   private final BlockVerifier verifier;
   private final RetainedRevisionCodec codec;
   final PackedColumn records;
-  private final PackedColumn previousRows;
+  final PackedColumn previousRows;
 
   /** Per row: how far back the previous child of the same parent is, or 0 if there is none. */
   private final PackedColumn siblingDistances;
 
   final PackedColumn parentRecords;
-  private final PackedColumn flags;
+  final PackedColumn flags;
 
   /** Per row: the result of {@link #encodeContentVersion}. */
   private final PackedColumn contentVersions;
@@ -439,15 +439,16 @@ public final class RecordTable {
    */
   public Body readUnverifiedBody(int row) {
     // The loads that depend on no other come first, so that their cache misses overlap.
-    int parent = getParentRecord(row);
-    long size = getSize(row);
-    long modifiedMillis = getModifiedMillis(row);
-    long takenSeconds = getTakenSeconds(row);
+    int rowFlags = (int) flags.getUnverified(row);
+    int parent = (int) parentRecords.getUnverified(row);
+    long size = sizes.getUnverified(row);
+    long modifiedMillis = modifiedTimes.getUnverified(row);
+    long takenSeconds = encodeTaken(takenTimes.getUnverified(row));
     return new Body(
-        getType(row),
-        isDeleted(row),
-        getRecordId(parent),
-        readData(row),
+        RecordType.fromCode(rowFlags & TYPE_MASK),
+        (rowFlags & DELETED) != 0,
+        catalog.readUnverifiedKey(parent).subject(),
+        data.readUnverified(row, rowFlags >>> DATA_LENGTH_SHIFT),
         size,
         modifiedMillis,
         takenSeconds,

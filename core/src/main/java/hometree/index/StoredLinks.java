@@ -44,7 +44,21 @@ record StoredLinks(PackedColumn column, int[] pages, int limit) {
     if (offset >= getLength(pageIndex)) {
       return NONE;
     }
-    long encoded = column.get(pages[pageIndex * FIELD_COUNT] + offset);
+    return decodeValue(pageIndex, offset, column.get(pages[pageIndex * FIELD_COUNT] + offset));
+  }
+
+  /** Returns the values of a page up to {@link #getLength}. */
+  int[] readPage(int pageIndex) {
+    int[] values = new int[getLength(pageIndex)];
+    Arrays.setAll(values, offset -> pages[pageIndex * FIELD_COUNT] + offset);
+    long[] encoded = column.getAll(values);
+    for (int offset = 0; offset < values.length; offset++) {
+      values[offset] = decodeValue(pageIndex, offset, encoded[offset]);
+    }
+    return values;
+  }
+
+  private int decodeValue(int pageIndex, int offset, long encoded) {
     return encoded == 0
         ? NONE
         : pages[pageIndex * FIELD_COUNT + 2] + offset + (int) (encoded > 0 ? encoded - 1 : encoded);

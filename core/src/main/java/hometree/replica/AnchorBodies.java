@@ -10,11 +10,33 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the value of {@link Fields#ANCHOR} from the records of a snapshot. */
 public final class AnchorBodies {
+  private static final int MAX_CACHED_PATHS = 256;
+
+  /** {@code prefix} is the path within {@code volume} with a trailing slash, or empty. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record DirectoryPath(Id volume, byte[] prefix) {
+    private static final DirectoryPath NONE = new DirectoryPath(Id.NONE, new byte[0]);
+
+    private @Nullable Body createAnchor(Body entry, Id contentVersion) {
+      byte[] name = entry.data();
+      if (volume.isNone()
+          || name.length == 0
+          || prefix.length + name.length > Body.MAX_DATA_BYTES) {
+        return null;
+      }
+      byte[] path = Arrays.copyOf(prefix, prefix.length + name.length);
+      System.arraycopy(name, 0, path, prefix.length, name.length);
+      return AnchorBodies.createAnchor(volume, path, entry, contentVersion);
+    }
+  }
+
   private AnchorBodies() {}
 
   /**
@@ -23,22 +45,45 @@ public final class AnchorBodies {
    * Body#MAX_DATA_BYTES}.
    */
   public static @Nullable Body describeEntry(ReplicaSnapshot snapshot, Id id) {
-    return describeEntry(snapshot, id, /* verifiesRows= */ true);
+    int row = snapshot.findRow(snapshot.getTable().findRecord(id));
+    if (!isDiskEntry(snapshot, row)) {
+      return null;
+    }
+    Revision entry = snapshot.getTable().verifyRow(row);
+    DirectoryPath directory = findPath(snapshot, snapshot.getTable().getParentRecord(row), true);
+    return directory.createAnchor(entry.body(), getContentVersion(entry));
   }
 
-  /** As {@link #describeEntry}, but without the content version and without detecting damage. */
-  static @Nullable Body predictAnchor(ReplicaSnapshot snapshot, Id id) {
-    return describeEntry(snapshot, id, /* verifiesRows= */ false);
+  /**
+   * As {@link #describeEntry}, but without the content version and without detecting damage.
+   *
+   * @param paths caches the paths of {@code snapshot} by the directory's record
+   */
+  static @Nullable Body predictAnchor(
+      ReplicaSnapshot snapshot, Id id, Map<Integer, DirectoryPath> paths) {
+    int row = snapshot.findRow(snapshot.getTable().findRecord(id));
+    if (!isDiskEntry(snapshot, row)) {
+      return null;
+    }
+    int parent = snapshot.getTable().getParentRecord(row);
+    DirectoryPath directory = paths.get(parent);
+    if (directory == null) {
+      directory = findPath(snapshot, parent, false);
+      if (paths.size() >= MAX_CACHED_PATHS) {
+        paths.clear();
+      }
+      paths.put(parent, directory);
+    }
+    return directory.createAnchor(snapshot.getTable().readUnverifiedBody(row), Id.NONE);
   }
 
-  private static @Nullable Body describeEntry(
-      ReplicaSnapshot snapshot, Id id, boolean verifiesRows) {
+  private static DirectoryPath findPath(
+      ReplicaSnapshot snapshot, int container, boolean verifiesRows) {
     RecordTable table = snapshot.getTable();
-    int entryRow = snapshot.findRow(table.findRecord(id));
-    List<byte[]> names = new ArrayList<>();
-    int pathLength = -1;
-    int row = entryRow;
-    while (row != NONE && table.getType(row).isDiskEntry()) {
+    List<byte[]> names = new ArrayList<>(List.of(new byte[0]));
+    int pathLength = 0;
+    int row = snapshot.findRow(container);
+    while (isDiskEntry(snapshot, row)) {
       if (verifiesRows) {
         table.verifyRow(row);
       }
@@ -46,18 +91,18 @@ public final class AnchorBodies {
       names.add(name);
       pathLength += name.length + 1;
       if (name.length == 0 || pathLength > Body.MAX_DATA_BYTES) {
-        return null;
+        return DirectoryPath.NONE;
       }
       row = snapshot.findRow(table.getParentRecord(row));
     }
-    if (row == NONE || row == entryRow || table.getType(row) != RecordType.VOLUME) {
-      return null;
-    }
-    return createAnchor(
-        table.getRecordId(table.getRecord(row)),
-        joinNames(names.reversed(), pathLength),
-        table.readUnverifiedBody(entryRow),
-        verifiesRows ? getContentVersion(table.readWinner(entryRow)) : Id.NONE);
+    return row == NONE || table.getType(row) != RecordType.VOLUME
+        ? DirectoryPath.NONE
+        : new DirectoryPath(
+            table.getRecordId(table.getRecord(row)), joinNames(names.reversed(), pathLength));
+  }
+
+  private static boolean isDiskEntry(ReplicaSnapshot snapshot, int row) {
+    return row != NONE && snapshot.getTable().getType(row).isDiskEntry();
   }
 
   static Body createAnchor(Id volume, byte[] path, Body entry, Id contentVersion) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ final class SnapshotBases implements BaseResolver {
 
   /** By their first ID: the changes of the earlier batches that the snapshot lacks. */
   private final NavigableMap<Id, ChangeRows> uncommittedChanges = new TreeMap<>();
+
+  private final Map<Integer, AnchorBodies.DirectoryPath> directoryPaths = new ConcurrentHashMap<>();
 
   SnapshotBases(ReplicaSnapshot snapshot) {
     this.snapshot = snapshot;
@@ -41,7 +44,7 @@ final class SnapshotBases implements BaseResolver {
         return parents.size() == 1 ? findParentBody(key, parents.getFirst()) : null;
       }
       return key.field().equals(Fields.ANCHOR)
-          ? AnchorBodies.predictAnchor(snapshot, key.subject())
+          ? AnchorBodies.predictAnchor(snapshot, key.subject(), directoryPaths)
           : null;
     } catch (RuntimeException e) {
       // A commit needs no base, so it continues while the index is rebuilt.

@@ -4,6 +4,7 @@ import static hometree.index.RecordTable.NONE;
 
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.index.RowCursor;
 import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.tree.column.NameBuffer;
@@ -69,14 +70,14 @@ final class ClutterUpdate {
     if (to - from > testLimit || hasRelevantVolumeChange()) {
       return null;
     }
-    for (int row = from; row < to; row++) {
-      if (table.getType(row) != RecordType.PROPERTY) {
-        int previous = table.getPreviousRow(row);
-        if (previous != NONE && table.getType(previous) != table.getType(row)) {
+    RowCursor rows = new RowCursor(table, from, to);
+    while (rows.moveToNextRow()) {
+      if (rows.getType() != RecordType.PROPERTY) {
+        if (rows.getPreviousRow() != NONE && rows.getPreviousType() != rows.getType()) {
           return null;
         }
-        addChangedEntity(row, previous);
-      } else if (table.getField(table.getRecord(row)).startsWith(Fields.CLUTTER_PREFIX)) {
+        addChangedEntity(rows, from);
+      } else if (rows.getField().startsWith(Fields.CLUTTER_PREFIX)) {
         return null;
       }
     }
@@ -108,8 +109,17 @@ final class ClutterUpdate {
     return path.isEmpty() ? null : path;
   }
 
-  private void addChangedEntity(int row, int previous) {
-    if (isPlainEdit(row, previous)) {
+  /** {@code fromRow} is the first row that only one of the two snapshots has. */
+  private void addChangedEntity(RowCursor rows, int fromRow) {
+    int row = rows.getRow();
+    int previous = rows.getPreviousRow();
+    long keys = NameMatcher.readKeys(context.columns(), row);
+    long previousKeys = previous == NONE ? keys : NameMatcher.readKeys(context.columns(), previous);
+    boolean mayBeMarker = mayMatch(patterns.markers, keys, previousKeys);
+    if (!mayBeMarker
+        && isEditInPlace(rows)
+        && !mayMatch(patterns.filePatterns.matcher(), keys, previousKeys)) {
+      // The file keeps its class unless an ancestor changes, which saves climbing.
       if (known.rows().contains(previous)) {
         editedRows.add(previous);
         replacementRows.add(row);
@@ -120,51 +130,79 @@ final class ClutterUpdate {
     if (previous != NONE) {
       changedRows.add(previous);
     }
-    boolean isDirectory = table.getType(row) == RecordType.DIRECTORY;
-    if (table.getType(row) == RecordType.VOLUME && previous == NONE) {
-      changedContainers.add(table.getRecord(row));
+    boolean isDirectory = rows.getType() == RecordType.DIRECTORY;
+    if (rows.getType() == RecordType.VOLUME && previous == NONE) {
+      changedContainers.add(rows.getRecord());
     }
-    if ((isDirectory || mayBeMarker(row) || mayBeMarker(previous)) && !hasSamePath(row, previous)) {
-      addMarkerParent(row);
-      addMarkerParent(previous);
-      if (isDirectory) {
-        changedContainers.add(table.getRecord(row));
+    if (isDirectory || mayBeMarker) {
+      boolean hasSamePath = hasSamePath(rows);
+      addMarkerParent(row, hasSamePath);
+      addMarkerParent(previous, hasSamePath);
+      if (isDirectory && !hasSamePath && mayChangeDescendants(rows, fromRow)) {
+        changedContainers.add(rows.getRecord());
       }
     }
   }
 
-  /** Returns whether a file keeps its class unless an ancestor changes, which saves climbing. */
-  private boolean isPlainEdit(int row, int previous) {
-    return previous != NONE
-        && table.getParentRecord(row) == table.getParentRecord(previous)
-        && snapshot.isLive(row)
-        && previous < knownRowCount
-        && !table.isDeleted(previous)
-        && isPlainFile(row)
-        && isPlainFile(previous);
+  /**
+   * Returns false for a directory whose children are all among the changed rows, as those of a new
+   * one are, and for a rename that no pattern can tell.
+   */
+  private boolean mayChangeDescendants(RowCursor rows, int fromRow) {
+    if (context.layout().hasInvalidParents()) {
+      return true;
+    }
+    return table.hasChildRowBefore(rows.getRecord(), fromRow)
+        && !(hasSameParent(rows)
+            && findMatchingNames(rows.getRow()).equals(findMatchingNames(rows.getPreviousRow())));
   }
 
-  private boolean isPlainFile(int row) {
-    return context.isFile(row)
-        && !mayBeMarker(row)
-        && !patterns.filePatterns.matcher().mayMatch(context.columns(), row);
+  private BitSet findMatchingNames(int row) {
+    BitSet indexes = new BitSet();
+    patterns.allNames.forEachMatch(context.columns(), row, buffer, indexes::set);
+    return indexes;
   }
 
-  private boolean hasSamePath(int row, int previous) {
-    return previous != NONE
-        && table.isDeleted(row) == table.isDeleted(previous)
-        && table.getParentRecord(row) == table.getParentRecord(previous)
-        && Arrays.equals(table.readData(row), table.readData(previous));
+  private static boolean mayMatch(NameMatcher matcher, long keys, long otherKeys) {
+    return matcher.mayMatch(keys) || (otherKeys != keys && matcher.mayMatch(otherKeys));
   }
 
-  private boolean mayBeMarker(int row) {
-    return row != NONE && patterns.markers.mayMatch(context.columns(), row);
+  private boolean isEditInPlace(RowCursor rows) {
+    return rows.getType() == RecordType.FILE
+        && rows.getPreviousRow() != NONE
+        && rows.getPreviousRow() < knownRowCount
+        && rows.getParentRecord() == rows.getPreviousParentRecord()
+        && !rows.isPreviousDeleted()
+        && snapshot.isLive(rows.getRow());
   }
 
-  private void addMarkerParent(int row) {
-    if (row != NONE) {
+  private static boolean hasSameParent(RowCursor rows) {
+    return rows.getPreviousRow() != NONE
+        && rows.isDeleted() == rows.isPreviousDeleted()
+        && rows.getParentRecord() == rows.getPreviousParentRecord();
+  }
+
+  private boolean hasSamePath(RowCursor rows) {
+    return hasSameParent(rows)
+        && Arrays.equals(table.readData(rows.getRow()), table.readData(rows.getPreviousRow()));
+  }
+
+  /**
+   * A live marker changes only a container that is known to have none. Any other changes only one
+   * that is known to have one, unless {@code isPathKept} by the record's neighboring row.
+   */
+  private void addMarkerParent(int row, boolean isPathKept) {
+    if (row != NONE && (!isPathKept || context.isLiveEntry(row))) {
       patterns.markers.forEachMatch(
-          context.columns(), row, buffer, _ -> markerParents.add(table.getParentRecord(row)));
+          context.columns(),
+          row,
+          buffer,
+          marker -> {
+            int parent = table.getParentRecord(row);
+            if (containersByMarker.get(marker).contains(parent) != context.isLiveEntry(row)) {
+              markerParents.add(parent);
+            }
+          });
     }
   }
 

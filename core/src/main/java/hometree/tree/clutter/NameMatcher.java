@@ -36,24 +36,49 @@ final class NameMatcher {
     }
   }
 
+  /** Returns the three keys of the name of {@code row}, which are equal for all matchers. */
+  static long readKeys(RowColumns columns, int row) {
+    return (long) (columns.getNameHash(row) & HASH_MASK) << Integer.SIZE
+        | (long) getPrefixKey(columns.getSortPrefix(row)) << Character.SIZE
+        | columns.getExtensionCode(row);
+  }
+
   /** Returns false only if no glob matches {@code row}, without reading its name. */
   boolean mayMatch(RowColumns columns, int row) {
-    return (indexesByHash[columns.getNameHash(row) & HASH_MASK].length
-            | indexesByPrefix[getPrefixKey(columns.getSortPrefix(row))].length
-            | indexesByExtension[columns.getExtensionCode(row)].length)
+    return mayMatch(readKeys(columns, row));
+  }
+
+  /** As the other overload, for the result of {@link #readKeys}. */
+  boolean mayMatch(long keys) {
+    return (getHashIndexes(keys).length
+            | getPrefixIndexes(keys).length
+            | getExtensionIndexes(keys).length)
         != 0;
   }
 
   /** Visits the index of each glob that matches {@code row}. */
   void forEachMatch(RowColumns columns, int row, NameBuffer buffer, IntConsumer action) {
-    if (!mayMatch(columns, row)) {
+    long keys = readKeys(columns, row);
+    if (!mayMatch(keys)) {
       return;
     }
     int length = buffer.loadFolded(row);
     byte[] name = buffer.getBytes();
-    testGlobs(indexesByHash[columns.getNameHash(row) & HASH_MASK], name, length, action);
-    testGlobs(indexesByPrefix[getPrefixKey(columns.getSortPrefix(row))], name, length, action);
-    testGlobs(indexesByExtension[columns.getExtensionCode(row)], name, length, action);
+    testGlobs(getHashIndexes(keys), name, length, action);
+    testGlobs(getPrefixIndexes(keys), name, length, action);
+    testGlobs(getExtensionIndexes(keys), name, length, action);
+  }
+
+  private int[] getHashIndexes(long keys) {
+    return indexesByHash[(int) (keys >>> Integer.SIZE)];
+  }
+
+  private int[] getPrefixIndexes(long keys) {
+    return indexesByPrefix[(char) (keys >>> Character.SIZE)];
+  }
+
+  private int[] getExtensionIndexes(long keys) {
+    return indexesByExtension[(char) keys];
   }
 
   private void testGlobs(int[] indexes, byte[] name, int length, IntConsumer action) {

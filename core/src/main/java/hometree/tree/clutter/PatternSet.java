@@ -29,6 +29,10 @@ final class PatternSet {
 
   final Group directoryPatterns;
   final Group filePatterns;
+
+  /** Matches every name of every pattern, not only the last. */
+  final NameMatcher allNames;
+
   final NameMatcher markers;
   final int markerCount;
 
@@ -49,6 +53,7 @@ final class PatternSet {
     directoryPatterns = new Group(patterns);
     filePatterns =
         new Group(patterns.stream().filter(each -> !each.source().requiresDirectory()).toList());
+    allNames = new NameMatcher(List.copyOf(globs.keySet()));
     markers = new NameMatcher(markerNames);
     markerCount = markerNames.size();
   }

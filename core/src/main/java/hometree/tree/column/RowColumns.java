@@ -4,6 +4,7 @@ import hometree.index.DerivedColumns;
 import hometree.index.IntColumn;
 import hometree.index.LongColumn;
 import hometree.index.RecordTable;
+import hometree.index.RowCursor;
 import hometree.model.Fields;
 import hometree.model.RecordType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -76,12 +77,12 @@ public final class RowColumns {
     return rows.toIntArray();
   }
 
-  private boolean isNamed(int row, RecordType type) {
+  private static boolean isNamed(RowCursor rows) {
     // A deleted directory is listed while it has live children.
+    RecordType type = rows.getType();
     return type == RecordType.DIRECTORY
-        || (type.isDiskEntry() && !table.isCompactTombstone(row))
-        || (type == RecordType.PROPERTY
-            && table.getField(table.getRecord(row)).equals(Fields.DISPLAY_NAME));
+        || (type.isDiskEntry() && !rows.isCompactTombstone())
+        || (type == RecordType.PROPERTY && rows.getField().equals(Fields.DISPLAY_NAME));
   }
 
   public RecordTable getTable() {
@@ -100,7 +101,7 @@ public final class RowColumns {
     extensionLock.lock();
     try {
       int rowCount = columns.getRowCount();
-      ParallelBlocks.processRange(executor, rowCount, newRowCount, this::createWorker);
+      ParallelBlocks.processRange(executor, rowCount, newRowCount, Deriver::new);
       columns.setRowCount(Math.max(rowCount, newRowCount));
     } finally {
       extensionLock.unlock();
@@ -173,13 +174,11 @@ public final class RowColumns {
     return structureWords.get(wordIndex);
   }
 
-  private boolean isStructural(int row, RecordType type) {
-    if (type == RecordType.FILE) {
-      int previous = table.getPreviousRow(row);
-      return previous != RecordTable.NONE && table.getType(previous) != type;
+  private static boolean isStructural(RowCursor rows) {
+    if (rows.getType() == RecordType.FILE) {
+      return rows.getPreviousRow() != RecordTable.NONE && rows.getPreviousType() != RecordType.FILE;
     }
-    return type != RecordType.PROPERTY
-        || !table.getField(table.getRecord(row)).equals(Fields.FINGERPRINT);
+    return rows.getType() != RecordType.PROPERTY || !rows.getField().equals(Fields.FINGERPRINT);
   }
 
   /** As {@link #getFileWord}, for properties. */
@@ -202,49 +201,72 @@ public final class RowColumns {
     return directoryWords.get(wordIndex);
   }
 
-  private ParallelBlocks.Worker createWorker() {
-    NaturalKey key = new NaturalKey();
-    NameBuffer buffer = new NameBuffer(table);
-    return (from, to) -> {
-      for (int row = from; row < to; row++) {
-        deriveRow(row, buffer, key);
+  /** Derives rows, and writes each word of a bit column once. */
+  private final class Deriver implements ParallelBlocks.Worker {
+    private final NaturalKey key = new NaturalKey();
+    private final NameBuffer buffer = new NameBuffer(table);
+    private long named;
+    private long structural;
+    private long files;
+    private long properties;
+    private long directories;
+    private long unicodeFolded;
+    private long searchFolded;
+    private int earlierCode;
+
+    @Override
+    public void processBlock(int from, int to) {
+      // The writes keep the bits of earlier rows, which other threads may be reading.
+      earlierCode = from % 2 == 0 ? 0 : (char) extensionCodes.get(from >>> 1);
+      RowCursor rows = new RowCursor(table, from, to);
+      for (int start = from; start < to; ) {
+        int end = Math.min(to, (start | (Long.SIZE - 1)) + 1);
+        named = structural = files = properties = directories = unicodeFolded = searchFolded = 0;
+        for (int row = start; row < end && rows.moveToNextRow(); row++) {
+          deriveRow(rows);
+        }
+        appendBits(namedWords, start, named);
+        appendBits(structureWords, start, structural);
+        appendBits(fileWords, start, files);
+        appendBits(propertyWords, start, properties);
+        appendBits(directoryWords, start, directories);
+        appendBits(unicodeFoldingWords, start, unicodeFolded);
+        appendBits(searchFoldingWords, start, searchFolded);
+        start = end;
       }
-    };
+    }
+
+    private void deriveRow(RowCursor rows) {
+      int row = rows.getRow();
+      long bit = 1L << row;
+      boolean isName = isNamed(rows);
+      int length = isName ? buffer.loadFolded(row) : 0;
+      byte[] name = buffer.getBytes();
+      nameHashes.set(row, Names.computeHash(name, 0, length));
+      int code = ExtensionCodes.encodeRow(table, row, name, length);
+      extensionCodes.set(row >>> 1, earlierCode | code << getCodeShift(row));
+      earlierCode = row % 2 == 0 ? code : 0;
+      structural |= isStructural(rows) ? bit : 0;
+      RecordType type = rows.getType();
+      files |= type == RecordType.FILE ? bit : 0;
+      properties |= type == RecordType.PROPERTY ? bit : 0;
+      directories |= type == RecordType.DIRECTORY ? bit : 0;
+      if (isName) {
+        named |= bit;
+        unicodeFolded |= buffer.neededUnicodeFolding() ? bit : 0;
+        key.loadName(buffer, buffer.convertToSearchForm(length), Long.BYTES);
+        searchFolded |=
+            buffer.neededUnicodeFolding() || buffer.getReplacedForm().length > 0 ? bit : 0;
+      }
+      sortPrefixes.set(row, isName ? key.getWord(0) : 0);
+    }
   }
 
-  private void deriveRow(int row, NameBuffer buffer, NaturalKey key) {
-    RecordType type = table.getType(row);
-    boolean isName = isNamed(row, type);
-    int length = isName ? buffer.loadFolded(row) : 0;
-    byte[] name = buffer.getBytes();
-    nameHashes.set(row, Names.computeHash(name, 0, length));
-    // These writes keep the bits of earlier rows, which other threads may be reading.
-    int earlierCode = row % 2 == 0 ? 0 : (char) extensionCodes.get(row >>> 1);
-    extensionCodes.set(
-        row >>> 1,
-        earlierCode | ExtensionCodes.encodeRow(table, row, name, length) << getCodeShift(row));
-    appendBit(namedWords, row, isName);
-    appendBit(structureWords, row, isStructural(row, type));
-    appendBit(fileWords, row, type == RecordType.FILE);
-    appendBit(unicodeFoldingWords, row, isName && buffer.neededUnicodeFolding());
-    appendBit(propertyWords, row, type == RecordType.PROPERTY);
-    appendBit(directoryWords, row, type == RecordType.DIRECTORY);
-    if (isName) {
-      key.loadName(buffer, buffer.convertToSearchForm(length), Long.BYTES);
-    }
-    sortPrefixes.set(row, isName ? key.getWord(0) : 0);
-    appendBit(
-        searchFoldingWords,
-        row,
-        isName && (buffer.neededUnicodeFolding() || buffer.getReplacedForm().length > 0));
-  }
-
-  private static void appendBit(LongColumn words, int row, boolean value) {
-    if (row % Long.SIZE == 0) {
-      words.set(row >>> 6, value ? 1 : 0);
-    } else {
-      words.set(row >>> 6, (words.get(row >>> 6) & ((1L << row) - 1)) | (value ? 1L << row : 0));
-    }
+  /** Replaces the bits from {@code firstRow} to the end of its word. */
+  private static void appendBits(LongColumn words, int firstRow, long bits) {
+    long earlierBits =
+        firstRow % Long.SIZE == 0 ? 0 : words.get(firstRow >>> 6) & ((1L << firstRow) - 1);
+    words.set(firstRow >>> 6, earlierBits | bits);
   }
 
   private static int getCodeShift(int row) {

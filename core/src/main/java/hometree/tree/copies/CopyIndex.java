@@ -5,6 +5,7 @@ import static hometree.index.RecordTable.NONE;
 import hometree.index.DerivedState;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.index.RowCursor;
 import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.tree.column.ParallelBlocks;
@@ -122,11 +123,13 @@ public final class CopyIndex {
     RoaringBitmap heads = new RoaringBitmap();
     RoaringBitmap editedRecords = new RoaringBitmap();
     int end = Math.max(otherRowCount, snapshot.getRowCount());
-    for (int row = Math.min(otherRowCount, snapshot.getRowCount()); row < end; row++) {
-      int previous = table.getPreviousRow(row);
-      int record = table.getRecord(row);
-      if (table.getType(row) == RecordType.PROPERTY) {
-        String field = table.getField(record);
+    RowCursor rows = new RowCursor(table, Math.min(otherRowCount, snapshot.getRowCount()), end);
+    while (rows.moveToNextRow()) {
+      int row = rows.getRow();
+      int previous = rows.getPreviousRow();
+      int record = rows.getRecord();
+      if (rows.getType() == RecordType.PROPERTY) {
+        String field = rows.getField();
         if (field.equals(Fields.FINGERPRINT)) {
           addHead(heads, row);
           addHead(heads, previous);
@@ -149,8 +152,12 @@ public final class CopyIndex {
     }
     IntConsumer addFile =
         row -> addHead(heads, snapshot.findPropertyRow(table.getRecord(row), Fields.FINGERPRINT));
+    editedRecords.forEach(
+        (int record) -> addHead(heads, snapshot.findPropertyRow(record, Fields.FINGERPRINT)));
     Component.forEachComponent(
-        snapshot, editedRecords, component -> component.streamMemberRows().forEach(addFile));
+        snapshot,
+        context.selectRecordsWithEdges(editedRecords),
+        component -> component.streamMemberRows().forEach(addFile));
     SharedBitmaps.subtract(other.renamedRows(), context.renamedRows).stream().forEach(addFile);
     SharedBitmaps.subtract(context.renamedRows, other.renamedRows()).stream().forEach(addFile);
     writer.flushGroups();

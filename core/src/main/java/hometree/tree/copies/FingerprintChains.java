@@ -6,6 +6,7 @@ import hometree.index.DerivedState;
 import hometree.index.LinkArray;
 import hometree.index.LongColumn;
 import hometree.index.RecordTable;
+import hometree.index.RowCursor;
 import hometree.model.Fields;
 import hometree.model.RecordType;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -58,11 +59,12 @@ final class FingerprintChains {
   /** Indexes the rows below {@code newRowCount}. */
   void extendTo(int newRowCount) {
     IntArrayList rows = new IntArrayList();
-    for (int row = rowCount; row < newRowCount; row++) {
-      if (table.getType(row) == RecordType.PROPERTY
-          && hasKey(row)
-          && table.getField(table.getRecord(row)).equals(Fields.FINGERPRINT)) {
-        rows.add(row);
+    RowCursor newRows = new RowCursor(table, rowCount, newRowCount);
+    while (newRows.moveToNextRow()) {
+      if (newRows.getType() == RecordType.PROPERTY
+          && newRows.getField().equals(Fields.FINGERPRINT)
+          && hasKey(newRows.getRow())) {
+        rows.add(newRows.getRow());
       }
     }
     if (!rows.isEmpty()) {

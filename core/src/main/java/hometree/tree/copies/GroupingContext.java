@@ -163,6 +163,11 @@ public final class GroupingContext {
     return Sha256.computeDigest(writer.toByteArray());
   }
 
+  /** Returns at least those of {@code records} whose component has other members. */
+  RoaringBitmap selectRecordsWithEdges(RoaringBitmap records) {
+    return RoaringBitmap.and(records, annotations.getCandidates(Fields.EDGE_PREFIX));
+  }
+
   boolean isAnnotated(int row) {
     int record = snapshot.getTable().getRecord(row);
     return annotations.isCandidate(record) && Component.ofRecord(snapshot, record).isAnnotated();

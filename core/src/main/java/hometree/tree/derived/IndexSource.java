@@ -19,6 +19,8 @@ public record IndexSource(
   }
 
   public boolean isLiveEntry(int row) {
-    return row < snapshot.getRowCount() && (getEntryWord(row / Long.SIZE) >>> row & 1) != 0;
+    return row < snapshot.getRowCount()
+        && snapshot.isLive(row)
+        && (getEntryWord(row / Long.SIZE) >>> row & 1) != 0;
   }
 }

@@ -4,6 +4,7 @@ import static hometree.index.RecordTable.NONE;
 
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.index.RowCursor;
 import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.tree.column.RowColumns;
@@ -48,6 +49,10 @@ public final class Changes {
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
   private final @Nullable Previous old;
+
+  /** The records that may have had a display name in {@link #old}. */
+  private final RoaringBitmap namedRecords;
+
   private int lastParent = NONE;
 
   /** Classifies the rows that {@code snapshot} has beyond {@code old}, or all of them for null. */
@@ -55,9 +60,15 @@ public final class Changes {
     this.old = old;
     this.snapshot = snapshot;
     this.table = snapshot.getTable();
+    namedRecords =
+        (old == null ? AnnotationIndex.EMPTY : old.annotations())
+            .getCandidates(Fields.DISPLAY_NAME);
     int firstRow = old == null ? classifyDerivedRows(columns) : old.snapshot().getRowCount();
-    for (int row = firstRow; row < snapshot.getRowCount(); row++) {
-      classifyRow(row);
+    RowCursor rows = new RowCursor(table, firstRow, snapshot.getRowCount());
+    while (rows.moveToNextRow()) {
+      if (!isNeutralFile(rows)) {
+        classifyRow(rows.getRow());
+      }
     }
   }
 
@@ -86,6 +97,18 @@ public final class Changes {
       }
     }
     return wordCount * Long.SIZE;
+  }
+
+  /** Returns whether {@link #classifyRow} would find nothing, as for most rows of a backlog. */
+  private boolean isNeutralFile(RowCursor rows) {
+    if (rows.getType() != RecordType.FILE
+        || (rows.getParentRecord() != lastParent && snapshot.isLive(rows.getRow()))) {
+      return false;
+    }
+    return rows.getPreviousRow() == NONE
+        || (rows.getPreviousType() == RecordType.FILE
+            && (old == null
+                || !(old.layout().hasInvalidParents() || namedRecords.contains(rows.getRecord()))));
   }
 
   private void classifyRow(int row) {
@@ -193,7 +216,7 @@ public final class Changes {
         && old.layout().isInvalidParent(table.getParentRecord(previous))) {
       parentCandidates.add(table.getParentRecord(previous));
     }
-    if (old.annotations().getCandidates(Fields.DISPLAY_NAME).contains(record)) {
+    if (namedRecords.contains(record)) {
       renamedRecords.add(record);
     }
   }
