@@ -180,8 +180,8 @@ public final class Compactor {
       writeCheckpoint(snapshot, () -> {});
     } else if (nowMillis >= verifyStoreAtMillis) {
       verifyStore();
-    } else if (isCompactionUrgent && !load.hasUrgentBacklog()) {
-      compactIndex(snapshot, nowMillis, this::requireNoUrgentBacklog);
+    } else if (isCompactionUrgent && !load.shouldSuspendCompaction()) {
+      compactIndex(snapshot, nowMillis, this::requireNoBacklog);
     } else if (isQuiet() && compaction == null && replica.storage.images.isWriteDue(snapshot)) {
       // This precedes the long jobs, so that a crash during them costs no rebuild.
       runJob(
@@ -275,8 +275,8 @@ public final class Compactor {
     }
   }
 
-  private void requireNoUrgentBacklog() {
-    if (load.hasUrgentBacklog()) {
+  private void requireNoBacklog() {
+    if (load.shouldSuspendCompaction()) {
       throw new CancellationException("a reconnection needs the processor");
     }
   }

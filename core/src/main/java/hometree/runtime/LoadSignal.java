@@ -17,6 +17,9 @@ public final class LoadSignal {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(10);
   private static final int IDLE_TIME_DIVISOR = 4;
 
+  /** Covers several laptops that return at once. */
+  private static final Duration MAX_COMPACTION_DELAY = Duration.ofSeconds(20);
+
   private final LongSupplier monotonicNanos;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger deltaCount = new AtomicInteger();
@@ -101,6 +104,13 @@ public final class LoadSignal {
 
   public void finishDelta() {
     deltaCount.decrementAndGet();
+  }
+
+  /** As {@link #hasUrgentBacklog}, for a compaction, which no request waits for. */
+  public boolean shouldSuspendCompaction() {
+    return hasUrgentBacklog()
+        || (hasBacklog()
+            && monotonicNanos.getAsLong() < backlogStartNanos + MAX_COMPACTION_DELAY.toNanos());
   }
 
   public boolean isBusy() {

@@ -85,7 +85,7 @@ public final class Tree implements AutoCloseable {
             compacted,
             mapping,
             () -> {
-              if (scheduler.getLoad().hasUrgentBacklog()) {
+              if (scheduler.getLoad().shouldSuspendCompaction()) {
                 throw new CancellationException();
               }
             }));
