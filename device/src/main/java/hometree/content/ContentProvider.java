@@ -257,8 +257,7 @@ public final class ContentProvider {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     if (!snapshot.covers(knownRevision)) {
       // A rolled-back owner would answer with a revision older than the one that the reader lists.
-      throw new HometreeException(
-          ErrorCode.OWNER_UNREACHABLE, "it has not yet caught up with revision " + knownRevision);
+      throw new OwnerBehindException("it has not yet caught up with revision " + knownRevision);
     }
     ListedFile listed = ListedFile.resolve(snapshot, file);
     if (!localFiles.isAvailableOrBlocked(listed.volumeId())) {

@@ -21,10 +21,4 @@ public record Deadline(long nanoTime, LongSupplier nanoClock) {
   Duration getRemaining() {
     return Duration.ofMillis(Math.max(1, (nanoTime - nanoClock.getAsLong()) / 1_000_000));
   }
-
-  /** Returns the later of this deadline and {@code duration} from now. */
-  Deadline extendTo(Duration duration) {
-    Deadline other = new Deadline(nanoClock.getAsLong(), nanoClock).plus(duration);
-    return other.nanoTime - nanoTime > 0 ? other : this;
-  }
 }

@@ -17,12 +17,20 @@ public final class ReadDeadline {
   private static final Duration MIN_ANSWER_TIME =
       Protocol.REFUSAL_TIMEOUT.minus(Protocol.SILENCE_TIMEOUT);
 
+  /** The latest instant of a refusal that the holders delay. It leaves 0.4 s of P2's 3 s. */
+  private static final Duration MAX_HOLDER_TIME = Duration.ofMillis(2600);
+
+  private static final Duration REROUTING_TIME = Duration.ofMillis(700);
+
   private final LongSupplier nanoClock;
   private final long startNanos;
   private @Nullable Deadline holderDeadline;
 
   /** When a source last reported that it is working on the read, if one has. */
   private volatile @Nullable Long heartbeatNanos;
+
+  /** The elapsed time at which the current black hole was first seen, if there is one. */
+  private volatile @Nullable Duration blackHoleOnset;
 
   /**
    * Counts the queueing since {@code arrivalNanos}, as far as that leaves the owner {@link
@@ -41,12 +49,6 @@ public final class ReadDeadline {
     startNanos = nanoClock.getAsLong() - elapsed.toNanos();
   }
 
-  /** Continues a read that has waited for {@code elapsed} and has received no content yet. */
-  public static ReadDeadline resumeAfter(Duration elapsed) {
-    return startBefore(
-        Collections.min(List.of(elapsed, Protocol.REFUSAL_TIMEOUT.plus(MIN_ANSWER_TIME))));
-  }
-
   /** Returns a deadline that started {@code elapsed} ago. */
   public static ReadDeadline startBefore(Duration elapsed) {
     return new ReadDeadline(elapsed, System::nanoTime);
@@ -54,6 +56,11 @@ public final class ReadDeadline {
 
   public static ReadDeadline startNow() {
     return new ReadDeadline(System.nanoTime());
+  }
+
+  /** Returns a deadline that starts now, on the same clock. */
+  public ReadDeadline startAnother() {
+    return new ReadDeadline(Duration.ZERO, nanoClock);
   }
 
   public long getStartNanos() {
@@ -80,25 +87,44 @@ public final class ReadDeadline {
         nanoClock.getAsLong() - Objects.requireNonNullElse(heartbeatNanos, startNanos));
   }
 
-  /** Returns how long the stream of a holder may be silent. */
-  public Duration getHolderSilenceLimit() {
-    Duration remaining = Protocol.REFUSAL_TIMEOUT.minus(getElapsed());
-    // A holder that was found late has half of the time, so that the refusal is not late too.
-    return Collections.max(
-        List.of(remaining, MIN_ANSWER_TIME.dividedBy(allowsRetryOfHolder() ? 1 : 2)));
+  /**
+   * Returns whether a black hole ends the wait. One that appears after the promised time of a
+   * refusal is a new fault, and the read first gets {@link #REROUTING_TIME} to find another route.
+   * Any thread may call it.
+   *
+   * @param isBlackHole the current state of the path
+   */
+  public boolean isBlackHoleFinal(boolean isBlackHole, Duration maxProgressAge) {
+    Duration elapsed = getElapsed();
+    Duration onset = isBlackHole ? Objects.requireNonNullElse(blackHoleOnset, elapsed) : null;
+    blackHoleOnset = onset;
+    return onset != null
+        && getProgressAge().compareTo(maxProgressAge) >= 0
+        && (onset.compareTo(Protocol.PROMISED_REFUSAL_TIME) < 0
+            || elapsed.minus(onset).compareTo(REROUTING_TIME) >= 0);
   }
 
-  /** Returns whether a holder that has stalled can be given another try before the refusal. */
-  public boolean allowsRetryOfHolder() {
-    return getElapsed().compareTo(Protocol.REFUSAL_TIMEOUT.plus(MIN_ANSWER_TIME.dividedBy(2))) < 0;
+  /** Returns whether a source has just reported that it is working on the read. */
+  public boolean isSourceBusy() {
+    return heartbeatNanos != null && getProgressAge().compareTo(MIN_ANSWER_TIME) < 0;
+  }
+
+  /** Returns whether an unreachable owner would have been refused by now, whatever its fault. */
+  public boolean isRefusalDue() {
+    return getElapsed().compareTo(Protocol.REFUSAL_TIMEOUT.plus(MIN_ANSWER_TIME)) >= 0;
   }
 
   /** Returns until when holders may answer. The first call fixes it for the whole read. */
   public Deadline getHolderDeadline() {
     if (holderDeadline == null) {
-      holderDeadline =
-          new Deadline(startNanos + Protocol.REFUSAL_TIMEOUT.toNanos(), nanoClock)
-              .extendTo(MIN_ANSWER_TIME);
+      Duration elapsed = getElapsed();
+      Duration end =
+          Collections.max(List.of(Protocol.REFUSAL_TIMEOUT, elapsed.plus(MIN_ANSWER_TIME)));
+      // A read that is older has waited for an owner that was heard.
+      if (elapsed.compareTo(Protocol.PROMISED_REFUSAL_TIME) < 0) {
+        end = Collections.min(List.of(end, MAX_HOLDER_TIME));
+      }
+      holderDeadline = new Deadline(startNanos, nanoClock).plus(end);
     }
     return holderDeadline;
   }

@@ -57,9 +57,11 @@ final class LinkDatagrams implements PathMonitor.Network {
   }
 
   private final Prober prober;
+  private final Peers peers;
   private final Map<DeviceId, Endpoint> endpoints = new ConcurrentHashMap<>();
 
-  LinkDatagrams(Prober prober) {
+  LinkDatagrams(Prober prober, Peers peers) {
+    this.peers = peers;
     this.prober = prober;
   }
 
@@ -122,19 +124,21 @@ final class LinkDatagrams implements PathMonitor.Network {
       return;
     }
     byte[] plaintext = probe.encode();
-    if (probe.kind() == PathProbe.Kind.LARGE) {
-      boolean isIpv6 = address.getAddress() instanceof Inet6Address;
-      plaintext =
-          Arrays.copyOf(
-              plaintext,
-              (isIpv6 ? LARGE_IPV6_BYTES : LARGE_IPV4_BYTES) - DatagramKey.OVERHEAD_BYTES);
-    }
+    int largeBytes =
+        address.getAddress() instanceof Inet6Address ? LARGE_IPV6_BYTES : LARGE_IPV4_BYTES;
+    int paddedBytes = probe.getPaddedBytes(largeBytes) - DatagramKey.OVERHEAD_BYTES;
+    plaintext = Arrays.copyOf(plaintext, Math.max(plaintext.length, paddedBytes));
     prober.sendDatagram(endpoint.key().encrypt(plaintext), address);
   }
 
   @Override
   public long getRoundTripNanos(DeviceId neighbor) {
     return findEndpoint(neighbor).map(Endpoint::getRoundTripNanos).orElse(0L);
+  }
+
+  @Override
+  public long getLargeReadNanos(DeviceId device) {
+    return peers.getPeer(device).getTraffic().largeReadNanos().get();
   }
 
   @Override

@@ -96,7 +96,7 @@ final class RouteService implements RelayPool.Listener {
             localDevice,
             new RouterActions(peers, directory, relays, threads, this::dialRelayedLink),
             SystemTaskRunner.INSTANCE);
-    datagrams = new LinkDatagrams(prober);
+    datagrams = new LinkDatagrams(prober, peers);
     paths = new PathMonitor(localDevice, datagrams, router, SystemTaskRunner.INSTANCE);
     dialer =
         new StreamDialer(peers, directory, router, relays, addressDialer, hellos, sockets, threads);

@@ -21,6 +21,7 @@ import hometree.sync.peer.PeerLink;
 import hometree.testing.Waiting;
 import hometree.tree.service.Tree;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -42,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -91,6 +93,26 @@ public final class ContentHousehold implements AutoCloseable {
     }
   }
 
+  /** Delivers 2 KB a second, and fails after 8 KB. */
+  private static final class TricklingInputStream extends FilterInputStream {
+    private int remainingBytes = 8000;
+
+    TricklingInputStream(InputStream source) {
+      super(source);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+      if (remainingBytes <= 0) {
+        throw new SocketTimeoutException("the stream is stalled");
+      }
+      int count = in.read(target, offset, Math.min(length, 100));
+      remainingBytes -= count;
+      return count;
+    }
+  }
+
   private final Path directory;
   private final Map<DeviceId, Device> devices = new ConcurrentHashMap<>();
 
@@ -128,6 +150,12 @@ public final class ContentHousehold implements AutoCloseable {
 
     /** How many of the next streams to this device lose every packet, so that their reads wait. */
     final AtomicInteger droppedStreamCount = new AtomicInteger();
+
+    /** How many of the next streams to this device fail, after those that lose every packet. */
+    final AtomicInteger resetStreamCount = new AtomicInteger();
+
+    /** Whether the streams to this device pass only one small segment every 50 ms. */
+    volatile boolean isTrickling;
 
     private final SyncEngine engine;
     private final List<ContentStream> streams = new CopyOnWriteArrayList<>();
@@ -205,14 +233,22 @@ public final class ContentHousehold implements AutoCloseable {
         ContentStream client =
             isStalled
                 ? new SocketStream(socket, new StalledInputStream(), socket.getOutputStream())
-                : new SocketStream(socket);
+                : target.isTrickling
+                    ? new SocketStream(
+                        socket,
+                        new TricklingInputStream(socket.getInputStream()),
+                        socket.getOutputStream())
+                    : new SocketStream(socket);
         ContentStream server = new SocketStream(listener.accept());
         streams.add(client);
         target.streams.add(server);
         target.acceptedStreamCount.incrementAndGet();
         boolean isDropped =
             target.droppedStreamCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
-        if (!target.frozen && !target.receivesNothing && !isStalled && !isDropped) {
+        if (!isDropped
+            && target.resetStreamCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+          server.close();
+        } else if (!target.frozen && !target.receivesNothing && !isStalled && !isDropped) {
           SystemTaskRunner.BLOCKING_EXECUTOR.execute(
               () -> target.content.serveStream(replica.getDeviceId(), server));
         }

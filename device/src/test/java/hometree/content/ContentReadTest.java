@@ -19,6 +19,7 @@ import hometree.model.Id;
 import hometree.scan.status.ScanProgress;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -189,6 +190,30 @@ class ContentReadTest extends ContentTestBase {
     assertThat(laptop.readFile(file)).isEqualTo(NEW_BYTES);
     assertThat(nas.acceptedStreamCount).as("with up to 2 hedges").hasValueBetween(5, 7);
     assertThat(nas.receivedPingCount).hasPositiveValue();
+  }
+
+  /** The read used to wait for the first stream, without asking the owner again. */
+  @Test
+  void ownerIsAskedAgainAfterSeveralResetsWhileAStreamHangs() {
+    Id file = publishFile("a", OLD_BYTES);
+    phone.setConnected(false);
+    ContentHandle handle = laptop.openFile(file);
+    nas.droppedStreamCount.set(1);
+    nas.resetStreamCount.set(2);
+    nas.closeStreams();
+    assertThat(readAll(handle)).isEqualTo(OLD_BYTES);
+  }
+
+  /** The holder's 8 KB take 4 s, after which the read used to be refused. */
+  @Test
+  void tricklingHolderDoesNotDelayTheRefusal() {
+    Id file = publishFile("a", OLD_BYTES);
+    phone.readFile(file);
+    nas.setConnected(false);
+    phone.isTrickling = true;
+    Deadline deadline = Deadline.after(Duration.ofSeconds(3));
+    assertFailure(() -> laptop.openFile(file), OWNER_UNREACHABLE, "\"nas\"");
+    assertThat(deadline.hasPassed()).isFalse();
   }
 
   @Test

@@ -57,11 +57,12 @@ class RouteCodecPropertyTest {
       PathProbe probe =
           new PathProbe(
               devices,
-              List.of(PathProbe.Kind.values()).get(index % 3),
+              List.of(PathProbe.Kind.values()).get(index % PathProbe.Kind.values().length),
               random.nextBoolean(),
               random.nextBoolean(),
               random.nextLong(),
-              index);
+              index,
+              index % 5);
       checkCodec(probe, probe.encode(), PathProbe::decode);
       StreamRequest request = new StreamRequest(StreamRequest.Service.TUNNEL, devices);
       checkCodec(request, request.encode(), StreamRequest::decode);

@@ -4,6 +4,7 @@ import hometree.content.ContentPeers;
 import hometree.content.ContentStream;
 import hometree.content.Deadline;
 import hometree.content.ReadDeadline;
+import hometree.content.cache.ChunkRun;
 import hometree.model.DeviceId;
 import hometree.runtime.SystemTaskRunner;
 import java.io.IOException;
@@ -26,9 +27,13 @@ import org.slf4j.LoggerFactory;
 
 /** Sends requests to devices, reusing idle streams to save their handshakes. Thread-safe. */
 public final class ConnectionPool implements AutoCloseable {
-  /** A result, and the connection that the caller must pass to {@link #releaseConnection}. */
+  /**
+   * A result, and the connection that the caller must pass to {@link #releaseConnection}.
+   *
+   * @param firstRun content of the file that the request has opened, if any was awaited
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Response(PeerConnection connection, byte[] result) {}
+  record Response(PeerConnection connection, byte[] result, @Nullable ChunkRun firstRun) {}
 
   private record IdleConnection(PeerConnection connection, Deadline expiry) {}
 
@@ -55,6 +60,10 @@ public final class ConnectionPool implements AutoCloseable {
   /** Returns the timeout after which {@code device} is unreachable. */
   public IdleTimeout createRefusalTimeout(DeviceId device, ReadDeadline deadline) {
     return new IdleTimeout(peers, device, deadline, Protocol.REFUSAL_TIMEOUT);
+  }
+
+  SearchPolicy createSearchPolicy(DeviceId owner, ReadDeadline deadline) {
+    return new SearchPolicy(peers, owner, deadline);
   }
 
   boolean isReachable(DeviceId device) {
@@ -147,7 +156,7 @@ public final class ConnectionPool implements AutoCloseable {
       PeerConnection connection, PeerRequest request, IdleTimeout timeout, Runnable onReceipt)
       throws IOException {
     try {
-      return new Response(connection, connection.call(request, timeout, onReceipt));
+      return new Response(connection, connection.call(request, timeout, onReceipt), null);
     } catch (IOException | RuntimeException e) {
       releaseConnection(connection);
       throw e;

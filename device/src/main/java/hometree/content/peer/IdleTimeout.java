@@ -28,8 +28,8 @@ public record IdleTimeout(
     return hasLasted(peers.getSilence(device), maxSilence)
         || hasLasted(peers.getReplyAge(device), maxSilence.plus(REPLY_ALLOWANCE))
         // Small replies pass a black hole, so only the read's own progress counts there.
-        || (deadline.getProgressAge().compareTo(maxSilence.plus(REPLY_ALLOWANCE)) >= 0
-            && getPathState() == PathState.BLACK_HOLE);
+        || deadline.isBlackHoleFinal(
+            getPathState() == PathState.BLACK_HOLE, maxSilence.plus(REPLY_ALLOWANCE));
   }
 
   PathState getPathState() {

@@ -1,7 +1,10 @@
 package hometree.content.peer;
 
+import hometree.content.cache.ChunkRun;
+import hometree.content.cache.ContentKey;
+import hometree.content.peer.Attempt.Stage;
 import hometree.content.peer.ConnectionPool.Response;
-import hometree.model.DeviceId;
+import hometree.model.HometreeException;
 import hometree.runtime.SystemTaskRunner;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,79 +13,78 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Requests that run at once, each on its own stream and thread. Not thread-safe. */
 final class ParallelRequests implements AutoCloseable {
-  /** One request to {@code device}; {@code receipt} completes with the first frame in return. */
-  record Attempt(
-      DeviceId device, CompletableFuture<Boolean> receipt, CompletableFuture<Response> response) {}
+  record Outcome(Attempt attempt, CompletableFuture<Response> response) {}
+
+  /** The chunk that a device must deliver, because a small reply does not show that it can. */
+  record FirstChunk(ContentKey key, long position) {}
 
   private final ConnectionPool pool;
-  private final List<Attempt> pendingAttempts = new ArrayList<>();
-  private final List<Response> deferredResponses = new ArrayList<>();
-  private final BlockingQueue<Attempt> completedAttempts = new LinkedBlockingQueue<>();
+  private final List<Outcome> pendingOutcomes = new ArrayList<>();
+  private final BlockingQueue<Outcome> completedOutcomes = new LinkedBlockingQueue<>();
+  private volatile boolean isClosed;
 
   ParallelRequests(ConnectionPool pool) {
     this.pool = pool;
   }
 
-  void startAttempt(PeerRequest request, IdleTimeout timeout) {
-    Attempt attempt =
-        new Attempt(timeout.device(), new CompletableFuture<>(), new CompletableFuture<>());
-    pendingAttempts.add(attempt);
+  void startAttempt(Attempt attempt, PeerRequest request, @Nullable FirstChunk chunk) {
+    Outcome outcome = new Outcome(attempt, new CompletableFuture<>());
+    pendingOutcomes.add(outcome);
     SystemTaskRunner.BLOCKING_EXECUTOR.execute(() -> {
       try {
-        attempt
+        Response response =
+            pool.send(request, attempt.getTimeout(), () -> attempt.setStage(Stage.RECEIVED));
+        outcome
             .response()
-            .complete(pool.send(request, timeout, () -> attempt.receipt().complete(true)));
+            .complete(chunk == null || isClosed ? response : addChunk(response, chunk, attempt));
       } catch (IOException | RuntimeException | Error e) {
-        attempt.response().completeExceptionally(e);
+        outcome.response().completeExceptionally(e);
       }
-      completedAttempts.add(attempt);
+      completedOutcomes.add(outcome);
     });
   }
 
-  /** Tests the attempts that {@link #pollCompleted} has not returned. */
-  boolean hasPending(Predicate<Attempt> filter) {
-    return pendingAttempts.stream().anyMatch(filter);
-  }
-
   /** Returns an attempt that completes within {@link IdleTimeout#POLL_INTERVAL}, or null. */
-  @Nullable Attempt pollCompleted() throws InterruptedException {
-    Attempt attempt =
-        completedAttempts.poll(IdleTimeout.POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
-    pendingAttempts.remove(attempt);
-    return attempt;
+  @Nullable Outcome awaitOutcome() throws InterruptedException {
+    return claimOutcome(
+        completedOutcomes.poll(IdleTimeout.POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
   }
 
-  /** Keeps {@code response} until {@link #takeDeferredResponse} or {@link #close}. */
-  void deferResponse(Response response) {
-    deferredResponses.add(response);
-  }
-
-  boolean hasDeferredResponse() {
-    return !deferredResponses.isEmpty();
-  }
-
-  /** Returns the first deferred response of a device that passes {@code filter}, or null. */
-  @Nullable Response takeDeferredResponse(Predicate<DeviceId> filter) {
-    Response response =
-        deferredResponses.stream()
-            .filter(candidate -> filter.test(candidate.connection().getDevice()))
-            .findFirst()
-            .orElse(null);
-    deferredResponses.remove(response);
-    return response;
+  /** Returns an attempt that has completed, or null. */
+  @Nullable Outcome pollOutcome() {
+    return claimOutcome(completedOutcomes.poll());
   }
 
   /** Releases the connection of each pending attempt once it has one. */
   @Override
   public void close() {
-    deferredResponses.forEach(response -> pool.releaseConnection(response.connection()));
-    for (Attempt attempt : pendingAttempts) {
-      var _ = attempt.response().thenAccept(late -> pool.releaseConnection(late.connection()));
+    isClosed = true;
+    for (Outcome outcome : pendingOutcomes) {
+      var _ = outcome.response().thenAccept(late -> pool.releaseConnection(late.connection()));
+    }
+  }
+
+  private @Nullable Outcome claimOutcome(@Nullable Outcome outcome) {
+    pendingOutcomes.remove(outcome);
+    return outcome;
+  }
+
+  private static Response addChunk(Response response, FirstChunk chunk, Attempt attempt)
+      throws IOException {
+    attempt.setStage(Stage.OPENED);
+    PeerConnection connection = response.connection();
+    try {
+      long end = chunk.position() + ChunkRun.CHUNK_BYTES;
+      ChunkRun run =
+          connection.read(chunk.key(), chunk.position(), end, attempt.getTimeout(), _ -> {});
+      return new Response(connection, response.result(), run);
+    } catch (IOException | HometreeException e) {
+      connection.abortTransfer(e);
+      throw e;
     }
   }
 }

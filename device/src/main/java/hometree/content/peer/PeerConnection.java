@@ -14,6 +14,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,6 +28,9 @@ import java.util.function.Consumer;
  */
 final class PeerConnection implements AutoCloseable {
   private record PendingRead(long position, int length, long inFlightBytes, long sentNanos) {}
+
+  /** TCP sends new bytes for at most this long after an acknowledgement, so they imply a reply. */
+  private static final Duration MAX_UNACKNOWLEDGED_TIME = Duration.ofMillis(1500);
 
   private final DeviceId device;
   private final ContentStream stream;
@@ -55,8 +59,12 @@ final class PeerConnection implements AutoCloseable {
     return device;
   }
 
-  void reportStall() {
-    stream.reportStall();
+  /** Closes the stream, on which {@link #read} has thrown {@code failure}. */
+  void abortTransfer(Exception failure) {
+    if (failure instanceof SocketTimeoutException) {
+      stream.reportStall();
+    }
+    close();
   }
 
   boolean isSuperseded() {
@@ -92,20 +100,19 @@ final class PeerConnection implements AutoCloseable {
    * @param sink receives every run that arrives, including those requested before a seek
    */
   ChunkRun read(
-      ContentKey key,
-      long position,
-      long end,
-      IdleTimeout timeout,
-      Duration maxStreamSilence,
-      Deadline deadline,
-      Consumer<ChunkRun> sink)
+      ContentKey key, long position, long end, IdleTimeout timeout, Consumer<ChunkRun> sink)
       throws IOException {
-    input.setTimeout(timeout, maxStreamSilence);
+    input.setTimeout(timeout);
     while (true) {
       if (pendingReads.isEmpty()) {
         window.expireIfIdle(System.nanoTime());
         int length = computeRequestBytes(position, end);
-        throttle.acquire(length, timeout::checkDevice);
+        throttle.acquire(
+            length,
+            () -> {
+              timeout.deadline().recordHeartbeat(); // The device is not the cause of this wait.
+              timeout.checkDevice();
+            });
         requestRead(position, length);
       }
       if (position >= pendingReads.getFirst().position() && position < getRequestedEnd()) {
@@ -113,7 +120,7 @@ final class PeerConnection implements AutoCloseable {
       }
       channel.flush();
       long sentNanos = pendingReads.getFirst().sentNanos();
-      ChunkRun run = receiveRun(key, timeout, deadline);
+      ChunkRun run = receiveRun(key, timeout, timeout.deadline().getBusyDeadline());
       timeout.recordReply(sentNanos);
       sink.accept(run);
       if (run.contains(position)) {
@@ -210,6 +217,7 @@ final class PeerConnection implements AutoCloseable {
             ErrorCode.OWNER_UNREACHABLE, "its disk has not answered in time");
       }
       timeout.deadline().recordHeartbeat();
+      timeout.recordReply(System.nanoTime() - MAX_UNACKNOWLEDGED_TIME.toNanos());
       header = skipHeartbeat(header);
     }
     if (header.type() == FrameType.ERROR) {

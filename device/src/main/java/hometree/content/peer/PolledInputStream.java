@@ -5,7 +5,6 @@ import hometree.content.PathState;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The input of a client's content stream, whose reads wait for as long as the device is heard. */
@@ -24,7 +23,6 @@ final class PolledInputStream extends FilterInputStream {
   private static final int CONGESTED_POLL_COUNT = 100;
 
   private @Nullable IdleTimeout timeout;
-  private int maxPollCount = MAX_POLL_COUNT;
 
   PolledInputStream(ContentStream stream) throws IOException {
     super(stream.getInput());
@@ -32,13 +30,7 @@ final class PolledInputStream extends FilterInputStream {
   }
 
   void setTimeout(IdleTimeout timeout) {
-    setTimeout(timeout, Protocol.REFUSAL_TIMEOUT);
-  }
-
-  /** {@code maxSilence} can only shorten how long this one stream may be silent. */
-  void setTimeout(IdleTimeout timeout, Duration maxSilence) {
     this.timeout = timeout;
-    maxPollCount = Math.clamp(maxSilence.dividedBy(IdleTimeout.POLL_INTERVAL), 1, MAX_POLL_COUNT);
   }
 
   @Override
@@ -55,11 +47,11 @@ final class PolledInputStream extends FilterInputStream {
     }
   }
 
-  private int getPollLimit(PathState state) {
+  private static int getPollLimit(PathState state) {
     return switch (state) {
-      case NORMAL -> maxPollCount;
-      case CONGESTED -> maxPollCount < MAX_POLL_COUNT ? maxPollCount : CONGESTED_POLL_COUNT;
-      case BLACK_HOLE -> Math.min(maxPollCount, BLACK_HOLE_POLL_COUNT);
+      case NORMAL -> MAX_POLL_COUNT;
+      case CONGESTED -> CONGESTED_POLL_COUNT;
+      case BLACK_HOLE -> BLACK_HOLE_POLL_COUNT;
     };
   }
 }

@@ -5,6 +5,7 @@ import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
 import hometree.content.ChunkReader;
 import hometree.content.OpenedFile;
+import hometree.content.OwnerBehindException;
 import hometree.content.cache.ContentKey;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
@@ -23,6 +24,9 @@ import java.util.Arrays;
  */
 public final class Protocol {
   static final int VERSION = 3;
+
+  /** The limit of promise P2. */
+  public static final Duration PROMISED_REFUSAL_TIME = Duration.ofSeconds(3);
 
   /** When a device has sent nothing for this long during a request, other devices are asked. */
   public static final Duration SILENCE_TIMEOUT = Duration.ofMillis(1200);
@@ -50,6 +54,7 @@ public final class Protocol {
   static final long MAX_FILE_BYTES = 1L << 44;
 
   private static final int MAX_ERROR_CHARACTERS = 2000;
+  private static final String OWNER_BEHIND_NAME = "OWNER_BEHIND";
 
   /** Ordinals are part of the protocol. */
   enum FrameType {
@@ -70,7 +75,10 @@ public final class Protocol {
     THUMBNAIL,
     /** The result is a {@code VolumeReport}. */
     REPORT_VOLUMES,
-    /** Sent on receipt of any request but READ and RELEASE, and periodically while working. */
+    /**
+     * Sent on receipt of any request but READ and RELEASE, and periodically while working. Its
+     * payload is padding.
+     */
     HEARTBEAT,
     RESULT,
     /** One checksum per chunk, then the bytes. */
@@ -161,7 +169,8 @@ public final class Protocol {
   public static byte[] encodeError(HometreeException error) {
     String message = error.getMessage();
     return new ByteWriter()
-        .writeString(error.getCode().name())
+        .writeString(
+            error instanceof OwnerBehindException ? OWNER_BEHIND_NAME : error.getCode().name())
         .writeString(message.substring(0, Math.min(message.length(), MAX_ERROR_CHARACTERS)))
         .toByteArray();
   }
@@ -169,6 +178,9 @@ public final class Protocol {
   public static HometreeException decodeError(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     String name = reader.readString();
+    if (name.equals(OWNER_BEHIND_NAME)) {
+      return new OwnerBehindException(reader.readString());
+    }
     ErrorCode code =
         Arrays.stream(ErrorCode.values())
             .filter(candidate -> candidate.name().equals(name))

@@ -15,7 +15,6 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -80,7 +79,9 @@ public final class RemoteFiles {
           cached.set(openCached(file));
           return cached.get() != null;
         };
-    Response response = startSearch(file, deadline).findSource(request, isCached);
+    Response response =
+        startSearch(file, deadline)
+            .findSource(request, firstPosition < key.size() ? readStart : NO_PREFETCH, isCached);
     return response == null
         ? Objects.requireNonNull(cached.get())
         : openResponse(file, response, deadline, cache::acquireLease);
@@ -91,7 +92,7 @@ public final class RemoteFiles {
     long readEnd = ChunkRun.alignUp(Math.min(FIRST_READ_BYTES, file.getKey().size()));
     PeerRequest request =
         PeerRequest.ofOpenNewest(file.revision(), 0, readEnd, deadline.getBusyDeadline());
-    Response response = startSearch(file, deadline).findSource(request, () -> false);
+    Response response = startSearch(file, deadline).findSource(request, 0, () -> false);
     return openResponse(file, Objects.requireNonNull(response), deadline, _ -> null);
   }
 
@@ -99,15 +100,15 @@ public final class RemoteFiles {
   public ChunkReader openExact(ListedFile file, ReadDeadline deadline) {
     PeerRequest request = PeerRequest.ofOpenExact(file.getKey(), deadline.getBusyDeadline());
     Response response =
-        Objects.requireNonNull(startSearch(file, deadline).findSource(request, () -> false));
+        Objects.requireNonNull(
+            startSearch(file, deadline).findSource(request, NO_PREFETCH, () -> false));
     return createOpenedFile(
             file,
             Protocol.decodePermissions(new ByteReader(response.result())),
             /* isConfirmedByOwner= */ false,
             /* mayHideWrites= */ false,
             null,
-            response.connection(),
-            Duration.ZERO)
+            new RemoteReader.Source(response, deadline))
         .reader();
   }
 
@@ -122,8 +123,7 @@ public final class RemoteFiles {
             /* isConfirmedByOwner= */ false,
             /* mayHideWrites= */ false,
             lease,
-            null,
-            Duration.ZERO);
+            null);
   }
 
   public SourceSearch startSearch(ListedFile file, ReadDeadline deadline) {
@@ -165,13 +165,11 @@ public final class RemoteFiles {
         lease.setPermissions(permissions);
         if (lease.isComplete()) {
           pool.releaseConnection(connection);
-          return createOpenedFile(
-              current, permissions, isOwner, mayHideWrites, lease, null, Duration.ZERO);
+          return createOpenedFile(current, permissions, isOwner, mayHideWrites, lease, null);
         }
       }
-      Duration holderSearchTime = isOwner ? deadline.getProgressAge() : deadline.getElapsed();
-      return createOpenedFile(
-          current, permissions, isOwner, mayHideWrites, lease, connection, holderSearchTime);
+      RemoteReader.Source source = new RemoteReader.Source(response, deadline);
+      return createOpenedFile(current, permissions, isOwner, mayHideWrites, lease, source);
     } catch (RuntimeException e) {
       connection.close();
       throw e;
@@ -184,19 +182,10 @@ public final class RemoteFiles {
       boolean isConfirmedByOwner,
       boolean mayHideWrites,
       @Nullable CacheLease lease,
-      @Nullable PeerConnection connection,
-      Duration holderSearchTime) {
+      RemoteReader.@Nullable Source source) {
     return new OpenedFile(
         file.revision(),
         new RemoteReader(
-            this,
-            pool,
-            file,
-            permissions,
-            isConfirmedByOwner,
-            mayHideWrites,
-            lease,
-            connection,
-            holderSearchTime));
+            this, pool, file, permissions, isConfirmedByOwner, mayHideWrites, lease, source));
   }
 }

@@ -1,15 +1,16 @@
 package hometree.content.peer;
 
 import hometree.content.ChunkReader;
+import hometree.content.Deadline;
 import hometree.content.ListedFile;
 import hometree.content.ReadDeadline;
 import hometree.content.cache.CacheLease;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
+import hometree.content.peer.ConnectionPool.Response;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
-import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  * that has exactly that version.
  */
 final class RemoteReader implements ChunkReader {
+  /** A read that follows its open later than this starts a deadline of its own. */
+  private static final Duration MAX_FIRST_READ_DELAY = Duration.ofSeconds(1);
+
+  /** The response that has opened the file, and the deadline of that open. */
+  record Source(Response response, ReadDeadline deadline) {}
+
   private final RemoteFiles remoteFiles;
   private final ConnectionPool pool;
   private final ListedFile file;
@@ -31,10 +38,12 @@ final class RemoteReader implements ChunkReader {
   /** False once the owner is unreachable, because the cache is then served unconfirmed. */
   private boolean mayHideWrites;
 
-  /** How long it took to find the device that has opened the file. The first fetch counts it. */
-  private Duration holderSearchTime;
+  /** Null after the first read. */
+  private @Nullable Source opening;
 
-  /** Takes ownership of {@code lease} and of {@code connection}, on which the file is open. */
+  private final Deadline firstReadDeadline = Deadline.after(MAX_FIRST_READ_DELAY);
+
+  /** Takes ownership of {@code lease}, and of the connection of {@code source}. */
   RemoteReader(
       RemoteFiles remoteFiles,
       ConnectionPool pool,
@@ -43,9 +52,7 @@ final class RemoteReader implements ChunkReader {
       boolean isConfirmedByOwner,
       boolean mayHideWrites,
       @Nullable CacheLease lease,
-      @Nullable PeerConnection connection,
-      Duration holderSearchTime) {
-    this.holderSearchTime = holderSearchTime;
+      @Nullable Source source) {
     this.remoteFiles = remoteFiles;
     this.pool = pool;
     this.file = file;
@@ -54,7 +61,8 @@ final class RemoteReader implements ChunkReader {
     this.isConfirmedByOwner = isConfirmedByOwner;
     this.mayHideWrites = mayHideWrites;
     this.lease = lease;
-    this.connection = connection;
+    opening = source;
+    connection = source == null ? null : source.response().connection();
   }
 
   @Override
@@ -64,8 +72,19 @@ final class RemoteReader implements ChunkReader {
 
   @Override
   public ChunkRun read(long position, long end) {
+    Source source = opening;
+    opening = null;
+    ChunkRun firstRun = source == null ? null : source.response().firstRun();
+    if (firstRun != null && firstRun.contains(position)) {
+      storeRun(firstRun);
+      return releaseAfterLastRun(firstRun);
+    }
+    ReadDeadline deadline =
+        source == null || firstReadDeadline.hasPassed()
+            ? ReadDeadline.startNow()
+            : source.deadline();
     if (lease == null) {
-      return fetchRun(position, end);
+      return fetchRun(position, end, deadline);
     }
     ChunkRun cached = lease.read(position, end);
     if (cached != null) {
@@ -75,7 +94,7 @@ final class RemoteReader implements ChunkReader {
       return cached;
     }
     long nextCached = ChunkRun.alignUp(lease.findCached(position + ChunkRun.CHUNK_BYTES));
-    return fetchRun(position, Math.min(end, nextCached));
+    return fetchRun(position, Math.min(end, nextCached), deadline);
   }
 
   @Override
@@ -120,11 +139,9 @@ final class RemoteReader implements ChunkReader {
     }
   }
 
-  private ChunkRun fetchRun(long position, long end) {
-    ReadDeadline deadline = ReadDeadline.resumeAfter(holderSearchTime);
-    holderSearchTime = Duration.ZERO;
+  private ChunkRun fetchRun(long position, long end, ReadDeadline deadline) {
     try {
-      return fetchFromAnySource(position, end, deadline);
+      return releaseAfterLastRun(fetchFromAnySource(position, end, deadline));
     } catch (HometreeException e) {
       remoteFiles.recordFailure(file, e);
       throw e;
@@ -133,42 +150,33 @@ final class RemoteReader implements ChunkReader {
 
   private ChunkRun fetchFromAnySource(long position, long end, ReadDeadline deadline) {
     SourceSearch search = remoteFiles.startSearch(file, deadline);
-    if (connection != null && connection.isSuperseded()) {
-      connection.close();
-      connection = null;
-    }
-    while (true) {
-      PeerConnection source = connection != null ? connection : connect(search, deadline);
-      connection = source;
+    PeerConnection current = connection;
+    if (current != null && current.isSuperseded()) {
+      current.close();
+    } else if (current != null) {
       try {
-        IdleTimeout timeout = pool.createFallbackTimeout(source.getDevice(), deadline);
-        ChunkRun run =
-            source.read(
-                key,
-                position,
-                end,
-                timeout,
-                search.getStreamSilenceLimit(source.getDevice()),
-                deadline.getBusyDeadline(),
-                this::storeRun);
-        if (run.getEnd() == key.size()) {
-          releaseConnection();
-        }
-        return run;
+        IdleTimeout timeout = pool.createFallbackTimeout(current.getDevice(), deadline);
+        return current.read(key, position, end, timeout, this::storeRun);
       } catch (IOException | HometreeException e) {
-        if (e instanceof SocketTimeoutException) {
-          source.reportStall();
-        }
-        source.close();
+        current.abortTransfer(e);
         connection = null;
-        search.recordTransferFailure(source.getDevice(), e);
+        search.recordTransferFailure(current.getDevice(), e);
       }
     }
+    connection = null;
+    PeerRequest request = PeerRequest.ofOpenExact(key, deadline.getBusyDeadline());
+    Response response = Objects.requireNonNull(search.findSource(request, position, () -> false));
+    connection = response.connection();
+    ChunkRun run = Objects.requireNonNull(response.firstRun());
+    storeRun(run);
+    return run;
   }
 
-  private PeerConnection connect(SourceSearch search, ReadDeadline deadline) {
-    PeerRequest request = PeerRequest.ofOpenExact(key, deadline.getBusyDeadline());
-    return Objects.requireNonNull(search.findSource(request, () -> false)).connection();
+  private ChunkRun releaseAfterLastRun(ChunkRun run) {
+    if (run.getEnd() == key.size()) {
+      releaseConnection();
+    }
+    return run;
   }
 
   private void storeRun(ChunkRun run) {

@@ -26,6 +26,14 @@ import org.slf4j.LoggerFactory;
 final class ServerSession {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSession.class);
 
+  /**
+   * The first heartbeat of a wait, and then one a second, fills a TCP segment. TCP delivers in
+   * order, so no heartbeat keeps a reader waiting on a path that would drop the content.
+   */
+  private static final int PADDED_HEARTBEAT_BYTES = 1460;
+
+  private static final int HEARTBEATS_PER_PADDING = 10;
+
   private record OpenFile(ContentKey key, ChunkReader reader) {}
 
   private final DeviceId device;
@@ -40,6 +48,7 @@ final class ServerSession {
   // Guarded by this, as are writes to the channel.
   private boolean busy;
   private boolean isHeartbeatScheduled;
+  private int heartbeatCount;
 
   ServerSession(
       DeviceId device, FrameChannel channel, ContentProvider provider, ContentThrottle throttle) {
@@ -68,10 +77,10 @@ final class ServerSession {
     }
   }
 
-  private synchronized void sendHeartbeatIfBusy() {
+  private synchronized void sendHeartbeatIfBusy(int paddingBytes) {
     try {
       if (busy) {
-        sendFrame(FrameType.HEARTBEAT, new byte[0]);
+        sendFrame(FrameType.HEARTBEAT, new byte[paddingBytes]);
       }
     } catch (IOException e) {
       channel.close();
@@ -88,7 +97,8 @@ final class ServerSession {
 
   private synchronized void sendScheduledHeartbeat() {
     isHeartbeatScheduled = false;
-    sendHeartbeatIfBusy();
+    sendHeartbeatIfBusy(
+        heartbeatCount++ % HEARTBEATS_PER_PADDING == 0 ? PADDED_HEARTBEAT_BYTES : 0);
     scheduleHeartbeat();
   }
 
@@ -114,7 +124,7 @@ final class ServerSession {
         throttle.acquire(run.data().length, () -> {});
         sendRun(run);
       } else {
-        sendHeartbeatIfBusy(); // The client measures the round-trip time with this one.
+        sendHeartbeatIfBusy(0); // The client measures the round-trip time with this one.
         byte[] result = computeResult(type, request);
         if (type == FrameType.THUMBNAIL) {
           throttle.acquire(result.length, () -> {});
@@ -196,6 +206,7 @@ final class ServerSession {
 
   private synchronized void markBusy() {
     busy = true;
+    heartbeatCount = 0;
     idleSinceNanos = null;
     scheduleHeartbeat();
   }

@@ -2,43 +2,29 @@ package hometree.content.peer;
 
 import hometree.content.Deadline;
 import hometree.content.ListedFile;
-import hometree.content.PathState;
 import hometree.content.ReadDeadline;
 import hometree.content.peer.ConnectionPool.Response;
-import hometree.content.peer.ParallelRequests.Attempt;
+import hometree.content.peer.ParallelRequests.FirstChunk;
+import hometree.content.peer.ParallelRequests.Outcome;
+import hometree.content.peer.Protocol.FrameType;
+import hometree.content.peer.SearchPolicy.Decision;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The retry loop that finds a device to serve one file. It asks the owner for as long as the owner
- * is heard, and the other devices too once the owner has failed or is silent. Not thread-safe.
+ * Finds a device to serve one file, by running the attempts that a {@link SearchPolicy} asks for.
+ * An instance returns one result. Not thread-safe.
  */
 public final class SourceSearch {
-  /**
-   * A request without a receipt is hedged on a new stream after this delay, which then doubles. The
-   * first stream may be in TCP's retransmission backoff, or its handshake may have been lost.
-   */
-  private static final Duration INITIAL_HEDGE_DELAY = Duration.ofMillis(500);
-
-  /** Added on a congested path. The first stream may still have taken a route that has failed. */
-  private static final Duration CONGESTED_HEDGE_DELAY = Duration.ofSeconds(3);
-
-  /** Timeouts are not counted, because {@link IdleTimeout} decides whether a device is silent. */
-  private static final int MAX_FAILURES_PER_DEVICE = 3;
-
   private static final Logger LOG = LoggerFactory.getLogger(SourceSearch.class);
 
   private final ConnectionPool pool;
@@ -46,19 +32,7 @@ public final class SourceSearch {
   private final ListedFile file;
   private final DeviceId owner;
   private final ReadDeadline deadline;
-  private final Map<DeviceId, Integer> failureCounts = new HashMap<>();
-
-  /** The devices that opened the file and then delivered no bytes. */
-  private final Set<DeviceId> stalledDevices = new HashSet<>();
-
-  /** Supplies the holders' deadline. It restarts after a stall while the owner is reachable. */
-  private ReadDeadline holderSearchDeadline;
-
-  private Duration hedgeDelay = INITIAL_HEDGE_DELAY;
-  private Deadline hedgeDeadline = Deadline.after(INITIAL_HEDGE_DELAY);
-  private boolean hasOwnerFailed;
-  private boolean wasTransferInterrupted;
-  private boolean hasHolderTimeEnded;
+  private final SearchPolicy policy;
   private @Nullable String ownerRefusal;
 
   public SourceSearch(
@@ -68,12 +42,14 @@ public final class SourceSearch {
     this.file = file;
     this.owner = file.volume().host();
     this.deadline = deadline;
-    holderSearchDeadline = deadline;
+    policy = pool.createSearchPolicy(owner, deadline);
   }
 
   /** Returns the owner's result for {@code request}, which opens no file. */
   public byte[] fetchResult(PeerRequest request) {
-    Response response = Objects.requireNonNull(runAttempts(request, false, () -> false));
+    Response response =
+        Objects.requireNonNull(
+            new Requests(request, /* usesHolders= */ false, null, () -> false).awaitResponse());
     pool.releaseConnection(response.connection());
     return response.result();
   }
@@ -81,184 +57,123 @@ public final class SourceSearch {
   /**
    * Returns the owner's response to {@code request}, or that of a holder of the listed version.
    *
+   * @param position where the caller will read. Unless that is at or beyond the file's end, a
+   *     response to {@code OPEN_EXACT}, and so every holder's, has the chunk at that position.
    * @return null if the owner does not answer and {@code isCached} is true
    * @throws HometreeException if the owner answers that the file has changed or is gone, or naming
    *     the needed device or drive if none serves the file
    */
-  @Nullable Response findSource(PeerRequest request, BooleanSupplier isCached) {
-    return runAttempts(request, true, isCached);
-  }
-
-  /** Returns how long a stream on which {@code device} has opened the file may be silent. */
-  Duration getStreamSilenceLimit(DeviceId device) {
-    return device.equals(owner)
-        ? Protocol.REFUSAL_TIMEOUT
-        : holderSearchDeadline.getHolderSilenceLimit();
-  }
-
-  /** Like {@link #recordFailure}, for a stream on which {@code device} had opened the file. */
-  void recordTransferFailure(DeviceId device, Throwable failure) {
-    recordFailure(device, failure);
-    wasTransferInterrupted |= device.equals(owner);
-    if (failure instanceof SocketTimeoutException) {
-      stalledDevices.add(device);
-      IdleTimeout timeout = pool.createFallbackTimeout(owner, deadline);
-      if (!isExcluded(owner)
-          && pool.isReachable(owner)
-          && !timeout.isExceeded()
-          && timeout.getPathState() != PathState.BLACK_HOLE
-          && !deadline.getBusyDeadline().hasPassed()) {
-        holderSearchDeadline = ReadDeadline.startNow();
-      } else {
-        hasHolderTimeEnded = !device.equals(owner) && !deadline.allowsRetryOfHolder();
-      }
-    }
+  @Nullable Response findSource(PeerRequest request, long position, BooleanSupplier isCached) {
+    FirstChunk chunk =
+        position < file.getKey().size() ? new FirstChunk(file.getKey(), position) : null;
+    return new Requests(request, /* usesHolders= */ true, chunk, isCached).awaitResponse();
   }
 
   /**
-   * Counts {@code failure} of a stream against {@code device}.
+   * Notes the failure of the stream on which {@code device} was sending the file.
    *
    * @throws HometreeException if it is the owner's answer that the file has changed or is gone
    */
-  private void recordFailure(DeviceId device, Throwable failure) {
+  void recordTransferFailure(DeviceId device, Exception failure) {
+    handleFailure(device, failure);
+    policy.recordTransferFailure(device, failure);
+  }
+
+  private void handleFailure(DeviceId device, Exception failure) {
     LOG.debug("device {} did not serve {}: {}", device, file.getKey(), failure.toString());
-    switch (failure) {
-      case SocketTimeoutException _ -> {
-        pool.closeIdle(device);
-        hasOwnerFailed |= device.equals(owner);
+    if (failure instanceof SocketTimeoutException) {
+      pool.closeIdle(device);
+    } else if (failure instanceof HometreeException refusal && device.equals(owner)) {
+      if (refusal.getCode() != ErrorCode.OWNER_UNREACHABLE) {
+        throw refusal;
       }
-      case IOException _ -> failureCounts.merge(device, 1, Integer::sum);
-      case HometreeException refusal -> {
-        failureCounts.put(device, MAX_FAILURES_PER_DEVICE);
-        if (device.equals(owner)) {
-          if (refusal.getCode() != ErrorCode.OWNER_UNREACHABLE) {
-            throw refusal;
-          }
-          ownerRefusal = refusal.getMessage();
-        }
-      }
-      default -> throw new IllegalStateException("cannot ask device " + device, failure);
+      ownerRefusal = refusal.getMessage();
     }
   }
 
-  private @Nullable Response runAttempts(
-      PeerRequest request, boolean usesHolders, BooleanSupplier isCached) {
-    boolean isFallbackPending = usesHolders && !hasHolderTimeEnded;
-    try (ParallelRequests requests = new ParallelRequests(pool)) {
-      while (true) {
-        if (!requests.hasDeferredResponse()) {
-          askOwnerIfDue(requests, request);
-        }
-        if (isFallbackPending && isFallbackDue(requests)) {
-          if (isCached.getAsBoolean()) {
+  private final class Requests implements SearchPolicy.Actions {
+    private final ParallelRequests attempts = new ParallelRequests(pool);
+    private final PeerRequest request;
+    private final boolean usesHolders;
+    private final @Nullable FirstChunk chunk;
+    private final BooleanSupplier isCached;
+
+    Requests(
+        PeerRequest request,
+        boolean usesHolders,
+        @Nullable FirstChunk chunk,
+        BooleanSupplier isCached) {
+      this.request = request;
+      this.usesHolders = usesHolders;
+      this.chunk = chunk;
+      this.isCached = isCached;
+    }
+
+    @Nullable Response awaitResponse() {
+      try (attempts) {
+        while (true) {
+          Decision decision = policy.advanceSearch(this, request.deadline());
+          if (decision == Decision.USE_CACHE) {
             return null;
           }
-          askHolders(requests);
-          isFallbackPending = false;
+          // An answer that arrived while this thread was paused still counts.
+          Outcome outcome =
+              decision == Decision.WAIT ? attempts.awaitOutcome() : attempts.pollOutcome();
+          if (outcome == null && decision == Decision.REFUSE) {
+            break;
+          }
+          if (outcome != null && !outcome.response().isCompletedExceptionally()) {
+            return outcome.response().resultNow();
+          }
+          if (outcome != null) {
+            recordFailure(outcome.attempt(), outcome.response().exceptionNow());
+          }
         }
-        if (!requests.hasPending(this::isAwaited)
-            && (requests.hasDeferredResponse() || !isReconnectionAwaited())) {
-          break;
-        }
-        Attempt attempt = requests.pollCompleted();
-        if (attempt == null) {
-          continue;
-        }
-        if (attempt.response().isCompletedExceptionally()) {
-          hasOwnerFailed |= isToOwner(attempt);
-          recordFailure(attempt.device(), attempt.response().exceptionNow());
-        } else if (!stalledDevices.contains(attempt.device())) {
-          return attempt.response().resultNow();
-        } else {
-          // A small reply does not show that a stalled device works, so any other is preferred.
-          requests.deferResponse(attempt.response().resultNow());
-        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
       }
-      boolean allowsHolder =
-          (isExcluded(owner) ? deadline : holderSearchDeadline).allowsRetryOfHolder();
-      Response deferred =
-          requests.takeDeferredResponse(device -> allowsHolder || device.equals(owner));
-      if (deferred != null) {
-        return deferred;
+      throw reachability.createRefusal(file, ownerRefusal);
+    }
+
+    @Override
+    public void startAttempt(Attempt attempt) {
+      if (!attempt.getDevice().equals(owner)) {
+        Deadline openDeadline = Deadline.after(Protocol.REFUSAL_TIMEOUT);
+        attempts.startAttempt(attempt, PeerRequest.ofOpenExact(file.getKey(), openDeadline), chunk);
+        return;
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    throw reachability.createRefusal(file, ownerRefusal);
-  }
-
-  private void askOwnerIfDue(ParallelRequests requests, PeerRequest request) {
-    IdleTimeout timeout = pool.createRefusalTimeout(owner, deadline);
-    if (isExcluded(owner)
-        || !pool.isReachable(owner)
-        || timeout.isExceeded()
-        || request.deadline().hasPassed()) {
-      return;
-    }
-    if (!requests.hasPending(this::isToOwner)) {
-      requests.startAttempt(request, timeout);
-      hedgeDeadline = Deadline.after(hedgeDelay);
-    } else if (isHedgeDue(timeout)
-        && !requests.hasPending(attempt -> isToOwner(attempt) && attempt.receipt().isDone())) {
-      pool.closeIdle(owner);
-      requests.startAttempt(request.withoutRead(), timeout);
-      hedgeDelay = hedgeDelay.multipliedBy(2);
-      hedgeDeadline = Deadline.after(hedgeDelay);
-    }
-  }
-
-  private boolean isHedgeDue(IdleTimeout timeout) {
-    return hedgeDeadline
-        .plus(timeout.getPathState() == PathState.CONGESTED ? CONGESTED_HEDGE_DELAY : Duration.ZERO)
-        .hasPassed();
-  }
-
-  private boolean isFallbackDue(ParallelRequests requests) {
-    return hasOwnerFailed
-        || !requests.hasPending(this::isToOwner)
-        || pool.createFallbackTimeout(owner, deadline).isExceeded()
-        || isOwnersDiskBlocked();
-  }
-
-  /** The owner goes on waiting for a disk that counts as blocked, in case it is spinning up. */
-  private boolean isOwnersDiskBlocked() {
-    long dueNanos = deadline.getStartNanos() + Protocol.REFUSAL_TIMEOUT.toNanos();
-    return hasRefusalTimeoutPassed()
-        && reachability.isReportedAbsent(file.volumeId(), owner, dueNanos);
-  }
-
-  private void askHolders(ParallelRequests requests) {
-    PeerRequest request =
-        PeerRequest.ofOpenExact(file.getKey(), holderSearchDeadline.getHolderDeadline());
-    for (DeviceId device : reachability.listReachableDevices()) {
-      if (!device.equals(owner) && !isExcluded(device) && !request.deadline().hasPassed()) {
-        // A holder has not been pinged yet, so its earlier silence does not count.
-        requests.startAttempt(request, pool.createRefusalTimeout(device, ReadDeadline.startNow()));
+      if (attempt.isHedge()) {
+        pool.closeIdle(owner);
       }
+      attempts.startAttempt(
+          attempt,
+          attempt.isHedge() ? request.withoutRead() : request,
+          request.type() == FrameType.OPEN_EXACT ? chunk : null);
     }
-  }
 
-  /** Returns whether the owner, whose transfer broke off, may yet reconnect at another address. */
-  private boolean isReconnectionAwaited() {
-    return wasTransferInterrupted && !isExcluded(owner) && !hasRefusalTimeoutPassed();
-  }
+    @Override
+    public List<DeviceId> listHolders() {
+      return usesHolders ? reachability.listReachableDevices() : List.of();
+    }
 
-  private boolean hasRefusalTimeoutPassed() {
-    return deadline.getElapsed().compareTo(Protocol.REFUSAL_TIMEOUT) >= 0;
-  }
+    @Override
+    public boolean isCached() {
+      return isCached.getAsBoolean();
+    }
 
-  private boolean isAwaited(Attempt attempt) {
-    return attempt.response().isDone()
-        || (isToOwner(attempt)
-            ? !pool.createRefusalTimeout(owner, deadline).isExceeded()
-            : !holderSearchDeadline.getHolderDeadline().hasPassed());
-  }
+    /** The owner goes on waiting for a disk that counts as blocked, in case it is spinning up. */
+    @Override
+    public boolean isOwnersDiskBlocked() {
+      long dueNanos = deadline.getStartNanos() + Protocol.REFUSAL_TIMEOUT.toNanos();
+      return usesHolders && reachability.isReportedAbsent(file.volumeId(), owner, dueNanos);
+    }
 
-  private boolean isToOwner(Attempt attempt) {
-    return attempt.device().equals(owner);
-  }
-
-  private boolean isExcluded(DeviceId device) {
-    return failureCounts.getOrDefault(device, 0) >= MAX_FAILURES_PER_DEVICE;
+    private void recordFailure(Attempt attempt, Throwable cause) {
+      if (!(cause instanceof IOException || cause instanceof HometreeException)) {
+        throw new IllegalStateException("cannot ask device " + attempt.getDevice(), cause);
+      }
+      handleFailure(attempt.getDevice(), (Exception) cause);
+      policy.recordFailure(attempt, (Exception) cause);
+    }
   }
 }

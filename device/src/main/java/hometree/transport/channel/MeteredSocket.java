@@ -118,6 +118,9 @@ public sealed class MeteredSocket extends Socket permits TunnelSocket {
             if (count > 0 && endNanos - startNanos >= MIN_BLOCKED_NANOS) {
               traffic.arrivalNanos().set(endNanos);
             }
+            if (count >= Traffic.FULL_SEGMENT_BYTES) {
+              traffic.largeReadNanos().set(endNanos);
+            }
             if (count > 0) {
               traffic.receivedBytes().addAndGet(count);
               lastReadNanos = endNanos;

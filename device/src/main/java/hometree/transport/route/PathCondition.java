@@ -4,6 +4,8 @@ import hometree.content.PathState;
 import hometree.model.DeviceId;
 import hometree.transport.route.PathProbe.Kind;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Derives the {@link PathState} of one device from the replies to probes. Not thread-safe. */
@@ -12,6 +14,9 @@ final class PathCondition {
 
   /** A full queue drops most packets, so unanswered probes follow faster. */
   static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** Below a waiting read's poll interval, so that each poll tests a suspected black hole. */
+  private static final long SUSPICION_INTERVAL_NANOS = Duration.ofMillis(90).toNanos();
 
   private static final int MIN_UNANSWERED_COUNT = 4;
   private static final int MAX_UNANSWERED_COUNT = 64;
@@ -30,34 +35,35 @@ final class PathCondition {
   /** An older reply may be a replay. */
   private static final long MAX_ROUND_TRIP_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** At 2% loss each way, chance loses this many large probes in a row once in 400,000 times. */
-  private static final int BLACK_HOLE_LOSS_COUNT = 4;
+  /** The interval between trials, unless a black hole is suspected. */
+  private static final long TRIAL_INTERVAL_NANOS = Duration.ofMillis(700).toNanos();
 
-  private static final long LOSS_LIFETIME_NANOS = Duration.ofSeconds(4).toNanos();
+  /** On a slow path, a trial is worth its bandwidth only this long after the last full segment. */
+  private static final long MIN_LARGE_READ_AGE_NANOS = Duration.ofMillis(400).toNanos();
 
-  /** The interval between large probes unless a black hole is suspected. */
-  private static final long LARGE_PROBE_INTERVAL_NANOS = Duration.ofMillis(700).toNanos();
+  /** What the other devices of the path report. */
+  private final BlackHoleDetector remote = new BlackHoleDetector();
 
-  private List<DeviceId> path = List.of();
+  private final BlackHoleDetector local = new BlackHoleDetector();
+  private List<DeviceId> trialPath = List.of();
+  private boolean wasTrialLost;
   private long probeSentNanos;
-  private long largeProbeSentNanos;
-  private long answeredLargeProbeSentNanos;
+  private long trialSentNanos;
+  private long burstNanos;
   private long delayedReplyNanos;
-  private long lossNanos;
-  private int lossCount;
+  private long latestRoundTripNanos;
   private int unansweredCount;
 
   PathCondition(long nowNanos) {
     long pastNanos = nowNanos - MAX_ROUND_TRIP_NANOS;
     probeSentNanos = pastNanos;
-    largeProbeSentNanos = pastNanos;
-    answeredLargeProbeSentNanos = pastNanos;
+    trialSentNanos = pastNanos;
+    burstNanos = pastNanos;
     delayedReplyNanos = pastNanos;
-    lossNanos = pastNanos;
   }
 
   PathState getState(long nowNanos) {
-    if (countLosses(nowNanos) >= BLACK_HOLE_LOSS_COUNT) {
+    if (remote.isBlackHole(nowNanos) || local.isBlackHole(nowNanos)) {
       return PathState.BLACK_HOLE;
     }
     return isCongested(nowNanos) ? PathState.CONGESTED : PathState.NORMAL;
@@ -73,25 +79,59 @@ final class PathCondition {
     return unansweredCount >= MIN_UNANSWERED_COUNT && unansweredCount < MAX_UNANSWERED_COUNT;
   }
 
-  /** Returns the probes that the caller must send along {@code currentPath} now, in order. */
-  List<Kind> claimProbes(List<DeviceId> currentPath, long nowNanos) {
-    if (nowNanos - probeSentNanos < (isRetrying() ? RETRY_INTERVAL_NANOS : PROBE_INTERVAL_NANOS)) {
+  /**
+   * Returns the probes that the caller must send along {@code currentPath} now, in order.
+   *
+   * @param largeReadNanos when the device's connections last delivered a full segment
+   */
+  List<Kind> claimProbes(List<DeviceId> currentPath, long largeReadNanos, long nowNanos) {
+    if (nowNanos - probeSentNanos < getProbeIntervalNanos(nowNanos)) {
       return List.of();
     }
     probeSentNanos = nowNanos;
     unansweredCount++;
-    int currentLossCount = countLosses(nowNanos);
-    boolean isLargeDue =
-        !currentPath.equals(path)
-            || (currentLossCount > 0 && currentLossCount < BLACK_HOLE_LOSS_COUNT)
-            || nowNanos - largeProbeSentNanos >= LARGE_PROBE_INTERVAL_NANOS;
-    // A full queue drops large packets first, so their loss would show nothing.
-    if (!isLargeDue || isCongested(nowNanos) || isRetrying()) {
+    if (isRetrying()) {
       return List.of(Kind.SMALL);
     }
-    path = currentPath;
-    largeProbeSentNanos = nowNanos;
-    return List.of(Kind.LARGE, Kind.AFTER_LARGE);
+    boolean isTrialDue = claimTrial(currentPath, largeReadNanos, nowNanos);
+    int trialCount = isTrialDue ? 1 : 0;
+    if (remote.isSuspected(nowNanos) && nowNanos - burstNanos > latestRoundTripNanos) {
+      // One after the other, they would take too many round trips of a congested path.
+      trialCount = BlackHoleDetector.MAX_LOSS_COUNT - remote.countLosses(nowNanos);
+      burstNanos = nowNanos;
+    }
+    trialPath = trialCount > 0 || isSuspected(nowNanos) ? currentPath : trialPath;
+    List<Kind> kinds = new ArrayList<>();
+    Collections.nCopies(trialCount, PathProbe.TRIAL).forEach(kinds::addAll);
+    // Last, so that its reply has the result of those trials.
+    kinds.add(isTrialDue || isSuspected(nowNanos) ? Kind.TRIAL_REQUEST : Kind.SMALL);
+    return kinds;
+  }
+
+  private boolean isSuspected(long nowNanos) {
+    return remote.isSuspected(nowNanos) || local.isSuspected(nowNanos);
+  }
+
+  private long getProbeIntervalNanos(long nowNanos) {
+    if (isRetrying()) {
+      return RETRY_INTERVAL_NANOS;
+    }
+    return isSuspected(nowNanos) ? SUSPICION_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
+  }
+
+  private boolean claimTrial(List<DeviceId> currentPath, long largeReadNanos, long nowNanos) {
+    boolean isSlow = isCongested(nowNanos) || latestRoundTripNanos > LONG_ROUND_TRIP_NANOS;
+    boolean isRedundant =
+        nowNanos - largeReadNanos < MIN_LARGE_READ_AGE_NANOS
+            && getState(nowNanos) != PathState.BLACK_HOLE;
+    if ((isSlow && isRedundant)
+        || (nowNanos - trialSentNanos < TRIAL_INTERVAL_NANOS
+            && (isSlow || (currentPath.equals(trialPath) && !wasTrialLost)))) {
+      return false;
+    }
+    wasTrialLost = false;
+    trialSentNanos = nowNanos;
+    return true;
   }
 
   /**
@@ -107,25 +147,24 @@ final class PathCondition {
     if (unansweredCount > MIN_UNANSWERED_COUNT && roundTripNanos > LONG_ROUND_TRIP_NANOS) {
       delayedReplyNanos = nowNanos;
     }
+    wasTrialLost |= unansweredCount >= MIN_UNANSWERED_COUNT;
     unansweredCount = 0;
-    if (reply.kind() == Kind.LARGE) {
-      answeredLargeProbeSentNanos = reply.sentNanos();
-      lossCount = 0;
-    } else if (roundTripNanos > MIN_QUEUE_NANOS + reply.unloadedNanos() * 5 / 4) {
-      delayedReplyNanos = nowNanos;
-    } else if (reply.kind() == Kind.AFTER_LARGE
-        && reply.sentNanos() - answeredLargeProbeSentNanos > 0) {
-      lossCount = countLosses(nowNanos) + 1;
-      lossNanos = nowNanos;
+    if (PathProbe.TRIAL.contains(reply.kind())) {
+      local.recordArrival(reply, nowNanos);
+    } else {
+      // The direct route is also probed beside another, but without trials.
+      if (reply.path().reversed().equals(trialPath)) {
+        remote.setLossCount(reply.lossCount(), nowNanos);
+      }
+      latestRoundTripNanos = roundTripNanos;
+      if (roundTripNanos > MIN_QUEUE_NANOS + reply.unloadedNanos() * 5 / 4) {
+        delayedReplyNanos = nowNanos;
+      }
     }
     return isBackoffExpected(nowNanos) || roundTripNanos > LONG_ROUND_TRIP_NANOS;
   }
 
   private boolean isCongested(long nowNanos) {
     return nowNanos - delayedReplyNanos < CONGESTION_LIFETIME_NANOS;
-  }
-
-  private int countLosses(long nowNanos) {
-    return nowNanos - lossNanos < LOSS_LIFETIME_NANOS ? lossCount : 0;
   }
 }

@@ -3,9 +3,12 @@ package hometree.transport.route;
 import hometree.content.PathState;
 import hometree.model.DeviceId;
 import hometree.runtime.TaskRunner;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Tells why a device's connections are silent. It probes with datagrams, which do not wait for
@@ -20,15 +23,26 @@ public final class PathMonitor {
     /** Returns the shortest round trip of the link to {@code neighbor}. */
     long getRoundTripNanos(DeviceId neighbor);
 
+    /** Returns when a connection of {@code device} last delivered a full segment. */
+    long getLargeReadNanos(DeviceId device);
+
     /** Restarts the timeout of the link to {@code neighbor}. */
     void keepLinkAlive(DeviceId neighbor);
   }
+
+  private record Flow(DeviceId prober, DeviceId target, boolean isReply) {}
 
   private final DeviceId localDevice;
   private final Network network;
   private final Router router;
   private final TaskRunner clock;
   private final Map<DeviceId, PathCondition> conditions = new HashMap<>();
+
+  /**
+   * Judges the trials of other devices, also those that this one forwards: a full queue further on
+   * would hide their result.
+   */
+  private final Map<Flow, BlackHoleDetector> detectors = new HashMap<>();
 
   public PathMonitor(DeviceId localDevice, Network network, Router router, TaskRunner clock) {
     this.router = router;
@@ -54,20 +68,26 @@ public final class PathMonitor {
    */
   public void probeRoutes(DeviceId device, List<Route> rankedRoutes) {
     if (rankedRoutes.isEmpty() || rankedRoutes.getFirst() instanceof Route.Relayed) {
+      forgetBlackHole(device);
       return;
     }
     List<DeviceId> path = Route.createPath(localDevice, rankedRoutes.getFirst(), device);
     long nowNanos = clock.getMonotonicNanos();
+    long largeReadNanos = network.getLargeReadNanos(device);
     List<PathProbe.Kind> kinds;
     synchronized (this) {
-      kinds = getCondition(device).claimProbes(path, nowNanos);
+      kinds = getCondition(device).claimProbes(path, largeReadNanos, nowNanos);
       if (!kinds.isEmpty() && getCondition(device).isRetrying()) {
         var _ =
             clock.startTimer(
                 PathCondition.RETRY_INTERVAL_NANOS, () -> probeRoutes(device, rankedRoutes));
       }
     }
-    kinds.forEach(kind -> startProbe(path, kind, nowNanos));
+    long sentNanos = nowNanos;
+    for (PathProbe.Kind kind : kinds) {
+      sentNanos -= kind == PathProbe.Kind.LARGE ? 1 : 0; // It also identifies the trial.
+      startProbe(path, kind, sentNanos);
+    }
     if (!kinds.isEmpty() && rankedRoutes.indexOf(Route.DIRECT) > 0) {
       startProbe(List.of(localDevice, device), PathProbe.Kind.SMALL, nowNanos);
     }
@@ -85,24 +105,66 @@ public final class PathMonitor {
     if (probe.keepsLinksAlive()) {
       network.keepLinkAlive(neighbor);
     }
+    if (PathProbe.TRIAL.contains(probe.kind())
+        && router.isReachable(probe.getProber())
+        && (index + 1 == path.size() || router.isReachable(probe.getTarget()))) {
+      recordTrial(probe);
+    }
     if (index + 1 < path.size()) {
       forwardProbe(path.get(index + 1), probe);
     } else if (!probe.isReply()) {
-      network.sendProbe(neighbor, probe.createReply());
+      answerPing(probe).forEach(reply -> forwardProbe(neighbor, reply));
     } else if (recordReply(probe)) {
       router.handlePathReply(path.reversed(), probe.sentNanos());
+    }
+  }
+
+  /** No probe could end that verdict on a relayed route. */
+  private synchronized void forgetBlackHole(DeviceId device) {
+    if (getState(device) == PathState.BLACK_HOLE) {
+      conditions.remove(device);
     }
   }
 
   private void startProbe(List<DeviceId> path, PathProbe.Kind kind, long nowNanos) {
     forwardProbe(
         path.get(1),
-        new PathProbe(path, kind, false, isBackoffExpected(path.getLast()), nowNanos, 0));
+        new PathProbe(path, kind, false, isBackoffExpected(path.getLast()), nowNanos, 0, 0));
   }
 
   private void forwardProbe(DeviceId neighbor, PathProbe probe) {
     network.sendProbe(
-        neighbor, probe.isReply() ? probe : probe.addHop(network.getRoundTripNanos(neighbor)));
+        neighbor,
+        probe.isReply() ? addLosses(probe) : probe.addHop(network.getRoundTripNanos(neighbor)));
+  }
+
+  private static List<PathProbe> answerPing(PathProbe ping) {
+    List<PathProbe.Kind> kinds = new ArrayList<>();
+    if (ping.kind() == PathProbe.Kind.TRIAL_REQUEST) {
+      kinds.addAll(PathProbe.TRIAL);
+    }
+    if (!PathProbe.TRIAL.contains(ping.kind())) {
+      kinds.add(PathProbe.Kind.SMALL);
+    }
+    return kinds.stream().map(ping::createReply).toList();
+  }
+
+  private synchronized void recordTrial(PathProbe probe) {
+    detectors
+        .computeIfAbsent(
+            new Flow(probe.getProber(), probe.getTarget(), probe.isReply()),
+            _ -> new BlackHoleDetector())
+        .recordArrival(probe, clock.getMonotonicNanos());
+  }
+
+  private synchronized PathProbe addLosses(PathProbe reply) {
+    return reply.raiseLossCount(
+        Stream.of(false, true)
+            .map(isReply -> detectors.get(new Flow(reply.getProber(), reply.getTarget(), isReply)))
+            .filter(Objects::nonNull)
+            .mapToInt(detector -> detector.countLosses(clock.getMonotonicNanos()))
+            .max()
+            .orElse(0));
   }
 
   private synchronized boolean recordReply(PathProbe reply) {

@@ -26,7 +26,36 @@ class PathMonitorSimulationTest {
   private static final int SEED_COUNT = 200;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** The faults apply to what the owner sends. */
+  private static final int LARGE_BYTES = 1500;
+  private static final int SMALL_BYTES = 130;
+
+  /** A drop-tail queue of 256 kbit/s, which other traffic refills with full-sized packets. */
+  private static final class FullQueue {
+    private static final int LIMIT_BYTES = 13_000;
+    private static final long NANOS_PER_BYTE = 31_250;
+
+    private long emptyNanos;
+    private long refillNanos;
+
+    /** Returns the delay of a packet of {@code byteCount}, or -1 if it is dropped. */
+    long enqueuePacket(int byteCount, long nowNanos, Random random) {
+      for (; refillNanos < nowNanos; refillNanos += random.nextInt(40_000_000)) {
+        var _ = offerPacket(random.nextInt(5) == 0 ? SMALL_BYTES : LARGE_BYTES, refillNanos);
+      }
+      return offerPacket(byteCount, nowNanos);
+    }
+
+    private long offerPacket(int byteCount, long nowNanos) {
+      long endNanos = Math.max(emptyNanos, nowNanos) + byteCount * NANOS_PER_BYTE;
+      if (endNanos - nowNanos > LIMIT_BYTES * NANOS_PER_BYTE) {
+        return -1;
+      }
+      emptyNanos = endNanos;
+      return endNanos - nowNanos;
+    }
+  }
+
+  /** The faults apply to what the owner sends, and {@code dropsLargePings} to what it receives. */
   private static final class Scenario {
     final Random random;
     final SimulatedNetwork network;
@@ -37,6 +66,15 @@ class PathMonitorSimulationTest {
     final Set<PathState> states = EnumSet.noneOf(PathState.class);
     Duration queueDelay = Duration.ZERO;
     Predicate<PathProbe> isDropped = _ -> false;
+
+    /** The queue at the uplink of each congested device. */
+    final Map<Node, FullQueue> queues = new HashMap<>();
+
+    boolean dropsLargePings;
+
+    /** The queueing that the owner's link has taken for its round trip. */
+    Duration baselineError = Duration.ZERO;
+
     Duration maxSilence = Duration.ZERO;
     Duration silence = Duration.ZERO;
 
@@ -71,7 +109,12 @@ class PathMonitorSimulationTest {
 
     /** Returns when a read that gets no content is refused, or {@code limit} if it still waits. */
     Duration waitForRefusal(Duration limit, boolean passesTcpPings) {
-      ReadDeadline deadline = new ReadDeadline(Duration.ZERO, network::getMonotonicNanos);
+      return waitForRefusal(limit, passesTcpPings, Duration.ZERO);
+    }
+
+    /** As above, for a read that has already waited for {@code elapsed}. */
+    Duration waitForRefusal(Duration limit, boolean passesTcpPings, Duration elapsed) {
+      ReadDeadline deadline = new ReadDeadline(elapsed, network::getMonotonicNanos);
       IdleTimeout timeout =
           new IdleTimeout(
               createPeers(passesTcpPings), owner.id, deadline, Protocol.REFUSAL_TIMEOUT);
@@ -103,16 +146,29 @@ class PathMonitorSimulationTest {
         @Override
         public void sendProbe(DeviceId neighbor, PathProbe probe) {
           boolean isFromOwner = sender.equals(owner);
-          if (!isFromOwner || !isDropped.test(probe)) {
+          long queueNanos = isFromOwner ? queueDelay.toNanos() : 0;
+          if (isFromOwner ? isDropped.test(probe) : dropsLargePings && isLarge(probe)) {
+            return;
+          }
+          FullQueue queue = queues.get(sender);
+          if (queue != null) {
+            int byteCount = Math.max(SMALL_BYTES, probe.getPaddedBytes(LARGE_BYTES));
+            queueNanos = queue.enqueuePacket(byteCount, network.getMonotonicNanos(), random);
+          }
+          if (queueNanos >= 0) {
             network.startTimer(
-                hopNanos + (isFromOwner ? queueDelay.toNanos() : 0),
-                () -> monitors.get(neighbor).handleProbe(sender.id, probe));
+                hopNanos + queueNanos, () -> monitors.get(neighbor).handleProbe(sender.id, probe));
           }
         }
 
         @Override
+        public long getLargeReadNanos(DeviceId device) {
+          return 0;
+        }
+
+        @Override
         public long getRoundTripNanos(DeviceId neighbor) {
-          return 2 * hopNanos;
+          return 2 * hopNanos + (neighbor.equals(owner.id) ? baselineError.toNanos() : 0);
         }
 
         @Override
@@ -142,7 +198,7 @@ class PathMonitorSimulationTest {
       scenario.queueDelay = Duration.ofMillis(400);
       scenario.waitForOwner(Duration.ofSeconds(1));
       scenario.isDropped =
-          probe -> probe.kind() == PathProbe.Kind.LARGE || scenario.random.nextDouble() < 0.5;
+          probe -> probe.getPaddedBytes(LARGE_BYTES) > 0 || scenario.random.nextDouble() < 0.5;
       scenario.waitForOwner(Duration.ofSeconds(20));
       assertThat(scenario.maxSilence).as("seed %d", seed).isLessThan(Duration.ofMillis(1800));
       assertThat(scenario.states)
@@ -168,7 +224,7 @@ class PathMonitorSimulationTest {
 
       boolean isBlackHole = scenario.random.nextBoolean();
       scenario.queueDelay = Duration.ZERO;
-      scenario.isDropped = probe -> !isBlackHole || probe.kind() == PathProbe.Kind.LARGE;
+      scenario.isDropped = probe -> !isBlackHole || isLarge(probe);
       assertThat(scenario.waitForRefusal(limit, isBlackHole))
           .as("seed %d", seed)
           .isBetween(Protocol.REFUSAL_TIMEOUT, Duration.ofSeconds(3));
@@ -180,7 +236,7 @@ class PathMonitorSimulationTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Scenario scenario = new Scenario(seed);
       scenario.waitForOwner(Duration.ofMillis(scenario.random.nextInt(2000)));
-      scenario.isDropped = probe -> probe.kind() == PathProbe.Kind.LARGE;
+      scenario.isDropped = probe -> isLarge(probe);
       scenario.waitForOwner(Duration.ofMillis(2400));
       scenario.waitForOwner(Duration.ofSeconds(10));
       assertThat(scenario.states).as("seed %d", seed).containsOnly(PathState.BLACK_HOLE);
@@ -190,5 +246,62 @@ class PathMonitorSimulationTest {
       scenario.waitForOwner(Duration.ofSeconds(1));
       assertThat(scenario.states).as("seed %d", seed).containsOnly(PathState.NORMAL);
     }
+  }
+
+  /** The reader has just started, so its link has never seen the path without the queue. */
+  @Test
+  void fullQueueIsNoBlackHoleWhateverTheBaseline() {
+    Duration limit = Duration.ofSeconds(20);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed);
+      scenario.queues.put(scenario.owner, new FullQueue());
+      scenario.baselineError = Duration.ofMillis(scenario.random.nextInt(400));
+      assertThat(scenario.waitForRefusal(limit, false)).as("seed %d", seed).isEqualTo(limit);
+    }
+  }
+
+  @Test
+  void blackHoleIsRefusedInTimeBehindAFullQueue() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed);
+      scenario.queues.put(scenario.owner, new FullQueue());
+      scenario.dropsLargePings = true;
+      scenario.isDropped = PathMonitorSimulationTest::isLarge;
+      assertThat(scenario.waitForRefusal(Duration.ofSeconds(20), true))
+          .as("seed %d", seed)
+          .isBetween(Protocol.REFUSAL_TIMEOUT, Protocol.PROMISED_REFUSAL_TIME);
+    }
+  }
+
+  @Test
+  void blackHoleThatBeginsDuringALongWaitIsRefusedInTime() {
+    Duration elapsed = Duration.ofSeconds(5);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed);
+      scenario.queues.put(scenario.owner, new FullQueue());
+      scenario.waitForOwner(elapsed.plusMillis(scenario.random.nextInt(1000)));
+      scenario.dropsLargePings = true;
+      scenario.isDropped = PathMonitorSimulationTest::isLarge;
+      assertThat(scenario.waitForRefusal(Duration.ofSeconds(20), true, elapsed).minus(elapsed))
+          .as("seed %d", seed)
+          .isLessThan(Protocol.PROMISED_REFUSAL_TIME);
+    }
+  }
+
+  @Test
+  void ownersBlackHoleIsRefusedInTimeThroughTwoCongestedHops() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed);
+      scenario.queues.put(scenario.reader, new FullQueue());
+      scenario.queues.put(scenario.network.nodes.get(1), new FullQueue());
+      scenario.isDropped = PathMonitorSimulationTest::isLarge;
+      assertThat(scenario.waitForRefusal(Duration.ofSeconds(20), true))
+          .as("seed %d", seed)
+          .isLessThan(Protocol.PROMISED_REFUSAL_TIME);
+    }
+  }
+
+  private static boolean isLarge(PathProbe probe) {
+    return probe.getPaddedBytes(LARGE_BYTES) == LARGE_BYTES;
   }
 }
