@@ -55,8 +55,6 @@ A black hole does not demote its route by itself, because a path with a clamped 
 A read from an owner that had just been restored was once refused after 11 s. Five restores under 4,639 reads did not repeat it: the slowest refusal took 1.85 s. One late path was found by reading: an owner that did not know the reader
 held each stream's hello for 3 s, waiting for its member record, and only then said that it was behind. A stream now waits 0.3 s. Whether that was the cause is unknown.
 
-## Still open
+## The remaining late refusals
 
-A check of four devices under overlapping faults (partitions into a line, flapping links, 256 kbit/s, black holes, restores) makes about 650 reads in a run. Before the probes, two runs had 4 and 3 refusals later than 3 s, of up to 8.2 s.
-With them, nine runs on successive versions had 2, 1, 5, 1, 1, 1, 1, 0 and 1, at a load of 40 to 160 on 32 cores. The cause of these is not found.
-The pattern that recurs is a reader that has just restarted, and whose new link opens while the owner's is congested: 3.2 to 7.0 s. One refusal, after 3.7 s, met a partition into a line alone.
+With the probes, about one read in 600 of a check under overlapping faults was still refused after 3 to 7 s. [The refusal deadline](refusal-deadline.md#one-policy-that-never-blocks) has the causes.

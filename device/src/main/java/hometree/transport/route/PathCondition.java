@@ -102,9 +102,12 @@ final class PathCondition {
     }
     trialPath = trialCount > 0 || isSuspected(nowNanos) ? currentPath : trialPath;
     List<Kind> kinds = new ArrayList<>();
-    Collections.nCopies(trialCount, PathProbe.TRIAL).forEach(kinds::addAll);
-    // Last, so that its reply has the result of those trials.
+    // First, because this device's own trials may fill a queue.
     kinds.add(isTrialDue || isSuspected(nowNanos) ? Kind.TRIAL_REQUEST : Kind.SMALL);
+    if (trialCount > 0) {
+      Collections.nCopies(trialCount, PathProbe.TRIAL).forEach(kinds::addAll);
+      kinds.add(Kind.SMALL); // Its reply has their result.
+    }
     return kinds;
   }
 
