@@ -1,5 +1,7 @@
 package hometree.api.offline;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.ChangeFeed;
@@ -101,9 +103,16 @@ final class BlockAnnotations {
       @Override
       public Segment encodeSegment(BitSet ranks) {
         ByteWriter contents = new ByteWriter();
-        ranks.stream().forEach(rank -> contents.writeBytes(loadEntries().get(rank).bytes));
+        ByteBuffer hashes =
+            ByteBuffer.allocate(ranks.cardinality() * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        for (int rank : ranks.stream().toArray()) {
+          contents.writeBytes(loadEntries().get(rank).bytes);
+          hashes.putInt(loadEntries().get(rank).hash);
+        }
         return new Segment(
-            List.of(new Section(new ByteWriter().writeVarint(contents.getLength()).toByteArray())),
+            List.of(
+                new Section(hashes.array(), /* isRandom= */ true),
+                new Section(new ByteWriter().writeVarint(contents.getLength()).toByteArray())),
             Section.compressAsStream(List.of(new Section(contents.toByteArray()))));
       }
 

@@ -22,7 +22,7 @@ import java.util.TreeSet;
  */
 final class DeltaWriter {
   /** Increases with each change of an encoding, or of how a file's name gives its kind. */
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
 
   private static final int MAX_BLOCKS_AHEAD = 8;
   private static final Part FOLDING = new Part(FoldingTable.JSON);

@@ -1,5 +1,6 @@
 package hometree.api.offline;
 
+import java.util.zip.CRC32C;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.ChangeFeed;
@@ -73,10 +74,9 @@ final class EncodedAnnotations {
       view.forEachPropertyRevision(copy, sources::add);
     }
     byte[] bytes = AnnotationEncoder.encodeAnnotations(details, copyIds);
-    int hash = (int) id.sequence();
-    for (byte value : bytes) {
-      hash = BlockEncoder.mixHash(hash, value & 0xff);
-    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    int hash = BlockEncoder.mixHash((int) checksum.getValue(), (int) id.sequence());
     return new EncodedAnnotations(row, id, bytes, hash, sources);
   }
 }

@@ -1,52 +1,42 @@
 // A segment of annotations: the bytes that the device's `AnnotationEncoder` writes for each entry.
-/** @import { BlockValues } from "./block-values.js" */
 import { ByteReader } from "./byte-reader.js";
-import { inflateBytes, packCompressedValue } from "./compressed-value.js";
+import { packCompressedValue } from "./compressed-value.js";
 import { formatMillis } from "./time-format.js";
-import { mixHash, viewSection } from "./stored-value.js";
+import { viewSection } from "./stored-value.js";
 
 const TAG_PREFIX = "tag:";
 const [NO_VALUE, TAG_VALUE] = [0, 2];
 
+/** @type {WeakMap<StoredValue, Uint32Array>} */
+const offsetsByValue = new WeakMap();
+
 /**
- * Resolves to the value `entries` of the segment that `reader` has next, and the hash of each entry.
+ * Returns the value `entries` of the segment that `reader` has next, and the hash of each entry.
  * @param {ByteReader} reader
- * @param {BlockValues} bucket
- * @param {Uint32Array} ranks of the segment's entries in `bucket`
+ * @param {number} entryCount
  */
-export async function splitAnnotationSegment(reader, bucket, ranks) {
-  if (ranks.length === 0) return { values: new Map(), hashes: new Int32Array(0) };
+export function splitAnnotationSegment(reader, entryCount) {
+  const hashes = new Int32Array(reader.readBytes(4 * entryCount).slice().buffer);
+  if (entryCount === 0) return { values: new Map(), hashes };
   const byteCount = reader.readVarint();
   const payload = reader.bytes.subarray(reader.offset);
-  const entries = new ByteReader(await inflateBytes(payload, byteCount));
-  const [offsets, hashes] = [new Uint32Array(ranks.length), new Int32Array(ranks.length)];
-  let index = 0;
-  bucket.forEachId((rank, _, sequence) => {
-    if (index === ranks.length || ranks[index] !== rank) return;
-    const length = entries.readVarint();
-    offsets[index] = entries.offset;
-    hashes[index++] = hashBytes(
-      sequence,
-      entries.bytes,
-      entries.offset,
-      (entries.offset += length),
-    );
-  });
-  const value = packCompressedValue([offsets], [byteCount], payload);
+  const value = packCompressedValue([Uint32Array.of(entryCount)], [byteCount], payload);
   return { values: new Map([["entries", value]]), hashes };
 }
 
 /**
- * As the device's `EncodedAnnotations`.
- * @param {number} seed
- * @param {Uint8Array} bytes
- * @param {number} start
- * @param {number} end
+ * Returns the offset of each entry, which follows its length.
+ * @param {StoredValue} value `entries`
  */
-function hashBytes(seed, bytes, start, end) {
-  let hash = seed | 0;
-  for (let index = start; index < end; index++) hash = mixHash(hash, bytes[index] ?? 0);
-  return hash;
+function findOffsets(value) {
+  const reader = new ByteReader(viewSection(value, 1, Uint8Array));
+  const offsets = new Uint32Array(viewSection(value, 0, Uint32Array)[0] ?? 0);
+  for (let index = 0; index < offsets.length; index++) {
+    const length = reader.readVarint();
+    offsets[index] = reader.offset;
+    reader.offset += length;
+  }
+  return offsets;
 }
 
 /** Reads the entries of one stored segment. */
@@ -59,7 +49,8 @@ export class AnnotationReader {
   /** @param {StoredValue} value `entries` */
   constructor(value) {
     this.#reader = new ByteReader(viewSection(value, 1, Uint8Array));
-    this.#offsets = viewSection(value, 0, Uint32Array);
+    this.#offsets = offsetsByValue.get(value) ?? findOffsets(value);
+    offsetsByValue.set(value, this.#offsets);
   }
 
   /**

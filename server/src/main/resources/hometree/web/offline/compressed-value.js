@@ -31,7 +31,7 @@ export async function inflateValue(value) {
  * @param {Uint8Array} payload a zlib stream
  * @param {number} byteCount of the result
  */
-export async function inflateBytes(payload, byteCount) {
+async function inflateBytes(payload, byteCount) {
   const { readable, writable } = new DecompressionStream("deflate");
   const writer = writable.getWriter();
   // The reader gets the same failure.

@@ -3,7 +3,6 @@ const ALIGNMENT = 8;
 const HASH_MULTIPLIER = 0x9e3779b1;
 
 /**
- * As `BlockEncoder.mixHash` on the device.
  * @param {number} hash
  * @param {number} value
  */

@@ -11,7 +11,7 @@ import { countSlots } from "./stored-block.js";
 import { mixHash, packSections } from "./stored-value.js";
 
 /** That of the device's `DeltaWriter`, and of the stored values. */
-export const FORMAT = 5;
+export const FORMAT = 6;
 const LENGTH_BYTES = 4;
 const MAX_UNSTORED_BYTES = 4 << 20;
 const MAX_UNSTORED_MILLIS = 1500;
@@ -160,7 +160,7 @@ class StagedDelta {
     const segments = previous ? [...(this.#baseSegments.get(key) ?? [])] : [];
     const { values, hashes } = key.startsWith("block:")
       ? { values: rowCount > 0 ? splitSegment(reader, rowCount) : [], hashes: undefined }
-      : await splitAnnotationSegment(reader, block, ranks);
+      : splitAnnotationSegment(reader, rowCount);
     const merged = mergeSlots(block, { ranks, hashes }, previous, countSlots(segments));
     if (!merged) {
       delete parts[key];
@@ -263,10 +263,14 @@ function createPartId() {
   return btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(9))));
 }
 
-/** @param {ReadableStream<Uint8Array>} body */
+/**
+ * Yields frames that are valid until the next one: new memory costs a page fault for each 4 KB.
+ * @param {ReadableStream<Uint8Array>} body
+ */
 async function* iterateFrames(body) {
   const reader = body.getReader();
-  let [target, filledLength, isLength] = [new Uint8Array(LENGTH_BYTES), 0, true];
+  let buffer = new Uint8Array(LENGTH_BYTES);
+  let [target, filledLength, isLength] = [buffer, 0, true];
   try {
     for (let piece; (piece = (await reader.read()).value);) {
       while (piece.length > 0) {
@@ -276,7 +280,8 @@ async function* iterateFrames(body) {
         if ((filledLength += count) < target.length) break;
         if (!isLength) yield new ByteReader(target);
         const length = isLength ? new DataView(target.buffer).getUint32(0) : LENGTH_BYTES;
-        [target, filledLength, isLength] = [new Uint8Array(length), 0, !isLength];
+        if (length > buffer.length) buffer = new Uint8Array(2 * length);
+        [target, filledLength, isLength] = [buffer.subarray(0, length), 0, !isLength];
       }
     }
   } finally {

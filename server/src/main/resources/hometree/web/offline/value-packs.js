@@ -131,6 +131,7 @@ function putPack(chunks, entries) {
     pack.ranges[key] = [pack.byteCount, (pack.byteCount += value.length)];
   }
   chunks.put(bytes.buffer, ["pack", pack.id]);
+  bytes.buffer.transfer?.(0); // The next pack reuses its memory, without waiting for the collector.
   chunks.put(pack, ["index", pack.id]);
   return pack;
 }

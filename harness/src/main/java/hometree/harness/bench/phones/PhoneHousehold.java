@@ -1,5 +1,6 @@
 package hometree.harness.bench.phones;
 
+import hometree.harness.client.PageQuery;
 import hometree.harness.Directories;
 import hometree.harness.bench.household.BenchHousehold;
 import hometree.harness.bench.household.DeviceLimits;
@@ -137,6 +138,7 @@ final class PhoneHousehold implements AutoCloseable {
     laptopVolume.applyChurn(changeCount - editCount);
     client.rescanVolumes();
     laptop.waitUntilScanned(TIMEOUT);
+    client.getPage(PageQuery.ofPath(getNewestDirectory())); // Fails if the household was moved.
     int seed = laptopVolume.getModel().getFileIndexLimit();
     BacklogEdits.createEdits(stableFileIds, editCount, "trip" + seed, seed).stream()
         .gather(Gatherers.windowFixed(MAX_EDITS_PER_REQUEST))
