@@ -49,6 +49,8 @@ interface DeltaHeader {
   vector: string;
   /** An estimate: the device derives the parts while it sends them. */
   expected_keys: string[];
+  /** If true, the later members are absent, and the inventory is no snapshot after this response. */
+  partial?: boolean;
   session_token: string;
   /** As in `POST /v1/offline/receipts`. */
   held: string[];

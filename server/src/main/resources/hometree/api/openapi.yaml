@@ -1377,6 +1377,7 @@ paths:
                 parts: { type: array, items: { type: string }, description: "For each stored part: its key, its digest and optionally an index into vectors, separated by spaces" }
                 token: { type: string, description: The session token of the stored tree. A device that does not cover it refuses }
                 receipts: { type: array, items: { type: string }, description: "As in `/v1/offline/receipts`. The header has `held`" }
+                accepts_partial: { type: boolean, description: "Lets a device that is still deriving a large change send only the rows of new blocks. The header then has `partial`, and a further request gets the rest" }
       responses:
         "200": { description: "A header and the parts that differ, always in the content coding `deflate`", content: { application/octet-stream: {} } }
         default: { $ref: "#/components/responses/Problem" }

@@ -1,7 +1,5 @@
 package hometree.api.offline;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.ChangeFeed;
@@ -12,6 +10,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.ref.SoftReference;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,9 +1,7 @@
 package hometree.api.offline;
 
-import hometree.index.ChangeFeed;
 import hometree.tree.records.RecordView;
 import java.lang.ref.SoftReference;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -22,24 +20,7 @@ final class BlockDerivation {
     }
 
     SegmentSource openRows(BlockKey key, RecordView view) {
-      return new SegmentSource() {
-        @Override
-        public BitSet selectRanks(@Nullable ChangeFeed changes) {
-          int[] blockRows = loadRows(key, view);
-          if (changes != null) {
-            return changes.findChangedIndexes(blockRows);
-          }
-          BitSet ranks = new BitSet();
-          ranks.set(0, blockRows.length);
-          return ranks;
-        }
-
-        @Override
-        public Segment encodeSegment(BitSet ranks) {
-          return SegmentEncoder.encodeSegment(
-              view.getState(), RankTable.selectRows(loadRows(key, view), ranks));
-        }
-      };
+      return SegmentEncoder.openRows(view.getState(), () -> loadRows(key, view));
     }
   }
 

@@ -6,10 +6,13 @@ import hometree.model.Id;
 import hometree.tree.records.RecordView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -44,9 +47,28 @@ record BlockKey(long stream, int index) implements Comparable<BlockKey> {
     return keys;
   }
 
+  /** Returns the blocks, empty or not, that belong to one stream of {@code snapshot}. */
+  static List<BlockKey> listUnsharedKeys(ReplicaSnapshot snapshot) {
+    List<BlockKey> keys = new ArrayList<>();
+    for (long stream : snapshot.findStreams(each -> snapshot.getSequence(each) >= SHARED_LENGTH)) {
+      for (int index = 0; index <= snapshot.getSequence(stream) / BLOCK_LENGTH; index++) {
+        keys.add(new BlockKey(stream, index));
+      }
+    }
+    return keys;
+  }
+
+  /** Returns the key of the part that has the block's values and rows. */
+  String formatPartKey() {
+    return "block:" + this;
+  }
+
   /** Returns the visible rows of this block in ascending order of ID, and fills {@code ids}. */
   int[] listRows(RecordView view, IdSet ids) {
-    ReplicaSnapshot snapshot = view.getState().snapshot;
+    return listRows(view.getState().snapshot, view.getVisibleRows()::contains, ids);
+  }
+
+  int[] listRows(ReplicaSnapshot snapshot, IntPredicate isVisible, IdSet ids) {
     long start = stream == 0 ? 1 : Math.max(SHARED_LENGTH, (long) index * BLOCK_LENGTH);
     long end = stream == 0 ? SHARED_LENGTH : (index + 1L) * BLOCK_LENGTH;
     long[] streams =
@@ -55,12 +77,11 @@ record BlockKey(long stream, int index) implements Comparable<BlockKey> {
             : new long[] {stream};
     LongArrays.quickSort(streams, Long::compareUnsigned);
     IntArrayList rows = new IntArrayList(BLOCK_LENGTH);
-    RoaringBitmap visibleRows = view.getVisibleRows();
     for (long each : streams) {
       long last = Math.min(end - 1, snapshot.getSequence(each));
       for (long sequence = start; sequence <= last; sequence++) {
         int row = snapshot.findRow(snapshot.getTable().findRecord(new Id(each, sequence)));
-        if (row != RecordTable.NONE && visibleRows.contains(row)) {
+        if (row != RecordTable.NONE && isVisible.test(row)) {
           rows.add(row);
           ids.addId(each, sequence);
         }

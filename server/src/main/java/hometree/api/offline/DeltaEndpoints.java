@@ -60,7 +60,7 @@ public final class DeltaEndpoints implements Endpoints {
   }
 
   private void sendDelta(Exchange exchange) throws IOException {
-    JsonObject body = exchange.readJson("vectors", "parts", "token", "receipts");
+    JsonObject body = exchange.readJson("vectors", "parts", "token", "receipts", "accepts_partial");
     DeltaRequest request = DeltaRequest.parseJson(body);
     // The stored tree may be newer than the session, whose token is in the request's header.
     node.getSessionGate().awaitReadable(body.findString("token"), /* allowStale= */ false);
@@ -68,7 +68,17 @@ public final class DeltaEndpoints implements Endpoints {
     LoadSignal load = node.getScheduler().getLoad();
     load.startDelta();
     try {
-      writeDelta(exchange, body, request);
+      EarlyRows rows =
+          body.getBoolean("accepts_partial", false)
+              ? indexes.startDerivation(exchange.getGrant())
+              : null;
+      if (rows == null) {
+        writeDelta(exchange, body, request);
+      } else {
+        OutputStream output = openBody(exchange);
+        rows.writeNewBlocks(output, request);
+        output.close();
+      }
     } finally {
       load.finishDelta();
     }
@@ -84,11 +94,7 @@ public final class DeltaEndpoints implements Endpoints {
     VersionVector held = ReceiptEndpoints.findHeldChanges(index.view.getState().snapshot, body);
     DeltaWriter writer = new DeltaWriter(index, request);
     String deviceName = node.getStatus().name();
-    exchange.getResponseHeaders().put("Content-Encoding", "deflate");
-    // After a failure, closing would throw the same exception again.
-    OutputStream output =
-        new BufferedOutputStream(
-            exchange.openBody(HttpStatus.OK_200, "application/octet-stream"), BUFFER_BYTES);
+    OutputStream output = openBody(exchange);
     writer.writeDelta(
         output,
         json -> {
@@ -99,5 +105,12 @@ public final class DeltaEndpoints implements Endpoints {
           json.writeBooleanField("scoped", grant.isScoped());
         });
     output.close();
+  }
+
+  /** The caller must not close the result after a failure, which would be thrown again. */
+  private static OutputStream openBody(Exchange exchange) throws IOException {
+    exchange.getResponseHeaders().put("Content-Encoding", "deflate");
+    return new BufferedOutputStream(
+        exchange.openBody(HttpStatus.OK_200, "application/octet-stream"), BUFFER_BYTES);
   }
 }

@@ -50,6 +50,10 @@ record DeltaRequest(Map<String, String> digestsByKey, Map<String, VersionVector>
     return request;
   }
 
+  boolean lacksPart(String key, Part part) {
+    return !part.digest.equals(digestsByKey.get(key));
+  }
+
   static String formatVector(VersionVector vector) {
     return vector.getEntries().stream().map(Id::toString).collect(Collectors.joining(","));
   }

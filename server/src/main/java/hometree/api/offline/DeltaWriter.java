@@ -15,17 +15,13 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Writes what a phone lacks of one snapshot: a header, a {@link CompressedFrame frame} for each
- * part whose digest differs, and a trailer. The frame of a block, or of a bucket of annotations,
- * also has a segment with the entries that are newer than the phone's vector. Each is written as
- * soon as its block is derived. {@code web/offline/tree-delta.js} reads them.
+ * Writes what a phone lacks of one snapshot: a frame for each part whose digest differs. The frame
+ * of a block, or of a bucket of annotations, also has a segment with the entries that are newer
+ * than the phone's vector. Each is written as soon as its block is derived.
  */
 final class DeltaWriter {
-  /** Increases with each change of an encoding, or of how a file's name gives its kind. */
-  private static final int FORMAT = 6;
-
   private static final int MAX_BLOCKS_AHEAD = 8;
-  private static final Part FOLDING = new Part(FoldingTable.JSON);
+  private static final String OUTLINE_KEY = "outline";
 
   private record Frame(String key, Part part, SegmentSource source) {}
 
@@ -42,20 +38,12 @@ final class DeltaWriter {
 
   /** Writes a zlib stream. {@code headerWriter} adds members to the header. */
   void writeDelta(OutputStream output, Json.MemberWriter headerWriter) throws IOException {
-    CompressedFrame.ZlibWriter writer = new CompressedFrame.ZlibWriter(output);
-    writeJsonFrame(
-        writer,
-        "header",
-        json -> {
-          json.writeNumberField("format", FORMAT);
-          json.writeStringField(
-              "vector", DeltaRequest.formatVector(view.getState().snapshot.getVector()));
-          Json.writeStrings(json, "expected_keys", listExpectedKeys());
-          headerWriter.writeMembers(json);
-        });
+    DeltaStream stream = new DeltaStream(output, request);
+    stream.writeHeader(
+        view.getState().snapshot.getVector(), index.context, listExpectedKeys(), headerWriter);
     Set<String> removedKeys = new TreeSet<>(request.digestsByKey().keySet());
-    writeFrame(writer, new Frame("context", index.context, SegmentSource.EMPTY), removedKeys);
-    writeFrame(writer, new Frame("folding", FOLDING, SegmentSource.EMPTY), removedKeys);
+    DeltaStream.COMMON_KEYS.forEach(removedKeys::remove);
+    removedKeys.remove(OUTLINE_KEY);
     List<LazyBlock> blocks = index.blocksInOrder;
     for (int head = 0, next = 0; head < blocks.size(); head++) {
       LazyBlock block = blocks.get(head);
@@ -65,12 +53,14 @@ final class DeltaWriter {
         prepareFrames(blocks.get(next++));
       }
       for (Frame frame : listFrames(block)) {
-        writeFrame(writer, frame, removedKeys);
+        removedKeys.remove(frame.key());
+        if (isLacking(frame)) {
+          stream.writeFrame(loadFrame(frame));
+        }
       }
     }
-    writeFrame(writer, new Frame("outline", index.outline, SegmentSource.EMPTY), removedKeys);
-    writeJsonFrame(writer, "trailer", json -> Json.writeStrings(json, "removed_keys", removedKeys));
-    writer.writeTrailer();
+    stream.writePart(OUTLINE_KEY, index.outline);
+    stream.writeTrailer(json -> Json.writeStrings(json, "removed_keys", removedKeys));
   }
 
   /** Estimates the keys of the blocks' frames, whose stored segments the phone reads in advance. */
@@ -82,8 +72,8 @@ final class DeltaWriter {
         listFrames(block).stream().filter(this::isLacking).map(Frame::key).forEach(keys::add);
         return;
       }
-      if (block.hasOutdatedValues || !storedKeys.contains(formatValuesKey(key))) {
-        keys.add(formatValuesKey(key));
+      if (block.hasOutdatedValues || !storedKeys.contains(key.formatPartKey())) {
+        keys.add(key.formatPartKey());
       }
       if (block.hasOutdatedAnnotations) {
         String prefix = formatBucketPrefix(key);
@@ -117,7 +107,7 @@ final class DeltaWriter {
       return List.of();
     }
     List<Frame> frames = new ArrayList<>();
-    frames.add(new Frame(formatValuesKey(key), block.values(), block.openRows(key, view)));
+    frames.add(new Frame(key.formatPartKey(), block.values(), block.openRows(key, view)));
     List<Part> buckets = block.annotations().buckets;
     for (int bucket = 0; bucket < buckets.size(); bucket++) {
       frames.add(
@@ -129,30 +119,12 @@ final class DeltaWriter {
     return frames;
   }
 
-  private static String formatValuesKey(BlockKey key) {
-    return "block:" + key;
-  }
-
   private static String formatBucketPrefix(BlockKey key) {
     return "annotations:" + key + "/";
   }
 
   private boolean isLacking(Frame frame) {
-    return !frame.part().digest.equals(request.digestsByKey().get(frame.key()));
-  }
-
-  private static void writeJsonFrame(
-      CompressedFrame.ZlibWriter writer, String key, Json.MemberWriter members) throws IOException {
-    List<Section> sections = List.of(new Section(Json.encodeObject(members)));
-    writer.writeFrame(new CompressedFrame(key, "", sections, new byte[0]));
-  }
-
-  private void writeFrame(CompressedFrame.ZlibWriter writer, Frame frame, Set<String> removedKeys)
-      throws IOException {
-    removedKeys.remove(frame.key());
-    if (isLacking(frame)) {
-      writer.writeFrame(loadFrame(frame));
-    }
+    return request.lacksPart(frame.key(), frame.part());
   }
 
   private CompressedFrame loadFrame(Frame frame) {

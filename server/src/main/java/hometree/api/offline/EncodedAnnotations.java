@@ -1,6 +1,5 @@
 package hometree.api.offline;
 
-import java.util.zip.CRC32C;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.ChangeFeed;
@@ -9,6 +8,7 @@ import hometree.tree.Annotations;
 import hometree.tree.records.RecordView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@link AnnotationEncoder} for one entry. Immutable. */

@@ -7,6 +7,8 @@ import hometree.runtime.Job;
 import hometree.runtime.LoadSignal;
 import hometree.runtime.WorkClass;
 import hometree.tree.TreeReader;
+import hometree.tree.listing.TreeState;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class PartIndexCache implements AutoCloseable {
   /** A request catches up on this many rows in a fraction of a second. */
   private static final int MAX_UNPREPARED_ROWS = 1000;
+
+  /** The rules for this many rows take longer than a further request. */
+  private static final int MIN_BACKLOG_ROWS = 20_000;
 
   private static final class Slot {
     private final AtomicReference<@Nullable PartIndex> latest = new AtomicReference<>();
@@ -53,6 +58,9 @@ public final class PartIndexCache implements AutoCloseable {
   private final Job preparationJob;
   private volatile int preparedRowCount;
 
+  /** Lives as long as a response uses it. Guarded by this. */
+  private WeakReference<EarlyRows> earlyRows = new WeakReference<>(null);
+
   public PartIndexCache(Node node, Supplier<List<Grant>> listPairedGrants) {
     this.node = node;
     this.listPairedGrants = listPairedGrants;
@@ -82,6 +90,45 @@ public final class PartIndexCache implements AutoCloseable {
                 grant.isScoped()
                     ? node.getTree().getScopedView(grant.folderIds())
                     : node.getTree().getView());
+  }
+
+  /**
+   * If the next index will take long, starts to derive it and returns what can be sent meanwhile.
+   * Otherwise returns null.
+   */
+  @Nullable EarlyRows startDerivation(Grant grant) {
+    PartIndex index = findIndex(grant);
+    ReplicaSnapshot snapshot = node.getReplica().getSnapshot();
+    if (grant.isScoped() || !hasBacklog(index == null ? null : index.view.getState(), snapshot)) {
+      return null;
+    }
+    synchronized (this) {
+      EarlyRows rows = earlyRows.get();
+      if (rows == null || hasBacklog(rows.state, snapshot)) {
+        rows = new EarlyRows(node.getTree().getView().getRecordSource().state());
+        earlyRows = new WeakReference<>(rows);
+        node.getScheduler().getExecutor(WorkClass.BLOCKING).execute(() -> deriveIndex(grant));
+      }
+      return rows;
+    }
+  }
+
+  private static boolean hasBacklog(@Nullable TreeState state, ReplicaSnapshot snapshot) {
+    int knownRowCount =
+        state != null
+                && state.table.equals(snapshot.getTable())
+                && state.getZone().equals(snapshot.getHousehold().timeZone())
+            ? state.getRowCount()
+            : 0;
+    return snapshot.getRowCount() - knownRowCount > MIN_BACKLOG_ROWS;
+  }
+
+  private void deriveIndex(Grant grant) {
+    try {
+      loadIndex(grant).startWorkers();
+    } catch (RuntimeException _) {
+      // The request that needs the index derives it again, and reports the failure.
+    }
   }
 
   /** Returns the latest index without deriving one. */

@@ -11,9 +11,6 @@ import java.util.zip.Deflater;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record Section(byte[] bytes, boolean isRandom) {
-  /** The default, 6, takes a third longer, and saves 1% of the bytes. */
-  private static final int LEVEL = 5;
-
   /** A flush starts new Huffman codes, which pays only for a column of about this length. */
   private static final int MIN_FLUSHED_BYTES = 256;
 
@@ -36,7 +33,7 @@ record Section(byte[] bytes, boolean isRandom) {
   private static byte[] compressSections(List<Section> sections, boolean isStream) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     byte[] buffer = new byte[BUFFER_BYTES];
-    try (Deflater deflater = new Deflater(LEVEL, /* nowrap= */ !isStream)) {
+    try (Deflater deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, /* nowrap= */ !isStream)) {
       for (Section section : sections) {
         boolean isLong = section.bytes.length >= MIN_FLUSHED_BYTES;
         deflater.setStrategy(

@@ -3,6 +3,7 @@ package hometree.api.offline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.codec.ByteWriter;
+import hometree.index.ChangeFeed;
 import hometree.index.RecordTable;
 import hometree.model.Body;
 import hometree.model.Id;
@@ -17,9 +18,12 @@ import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a <i>segment</i>: winning rows in ascending order of ID, as one byte string per column.
@@ -70,12 +74,32 @@ final class SegmentEncoder {
     localTimes = new LocalTimes(state.getZone());
   }
 
+  /** {@code loadRows} returns the rows of a block, in the order of their ranks. */
+  static SegmentSource openRows(TreeState state, Supplier<int[]> loadRows) {
+    return new SegmentSource() {
+      @Override
+      public BitSet selectRanks(@Nullable ChangeFeed changes) {
+        if (changes != null) {
+          return changes.findChangedIndexes(loadRows.get());
+        }
+        BitSet ranks = new BitSet();
+        ranks.set(0, loadRows.get().length);
+        return ranks;
+      }
+
+      @Override
+      public Segment encodeSegment(BitSet ranks) {
+        return encodeRows(state, RankTable.selectRows(loadRows.get(), ranks));
+      }
+    };
+  }
+
   /**
    * Returns the header and the columns; those of the names are the payload. The header has the
    * dictionaries, the length that each page has in each column, and the lengths of the columns as
    * they are sent.
    */
-  static SegmentSource.Segment encodeSegment(TreeState state, int[] rows) {
+  private static SegmentSource.Segment encodeRows(TreeState state, int[] rows) {
     SegmentEncoder encoder = new SegmentEncoder(state);
     ByteWriter pageLengths = new ByteWriter();
     int[] offsets = new int[encoder.columns.size()];

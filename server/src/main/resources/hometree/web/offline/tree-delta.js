@@ -10,7 +10,7 @@ import { mergeSlots } from "./slot-merge.js";
 import { countSlots } from "./stored-block.js";
 import { mixHash, packSections } from "./stored-value.js";
 
-/** That of the device's `DeltaWriter`, and of the stored values. */
+/** That of the device's `DeltaStream`, and of the stored values. */
 export const FORMAT = 6;
 const LENGTH_BYTES = 4;
 const MAX_UNSTORED_BYTES = 4 << 20;
@@ -36,10 +36,13 @@ export function listStoredParts(inventory) {
  * @param {{storedCount: number, totalCount: number}} progress
  */
 export async function fetchDelta(cache, inventory, sendRequest, progress) {
-  for (let requestCount = 0; requestCount < MAX_REQUEST_COUNT; requestCount++) {
+  for (let [requestCount, acceptsPartial] = [0, true]; requestCount < MAX_REQUEST_COUNT;) {
     const delta = new StagedDelta(cache, inventory, requestCount === 0);
-    const result = await delta.applyResponse(await sendRequest(delta.createRequest()), progress);
+    const body = await sendRequest({ ...delta.createRequest(), accepts_partial: acceptsPartial });
+    const result = await delta.applyResponse(body, progress);
     if (result) return result;
+    if (!acceptsPartial || !delta.isPartial) requestCount++;
+    acceptsPartial = false;
   }
   throw new Error("The device's list of files does not match its checksums.");
 }
@@ -55,6 +58,8 @@ class StagedDelta {
   #lastWrite = { millis: performance.now(), completion: Promise.resolve() };
   #vectorId = createPartId();
   #isComplete = true;
+  /** Whether the response has only the rows of new blocks; see the device's `EarlyRows`. */
+  isPartial = false;
 
   /**
    * @param {ValueCache} cache
@@ -81,7 +86,7 @@ class StagedDelta {
   }
 
   /**
-   * Resolves to null if a further request must replace some blocks.
+   * Resolves to null if a further request must add or replace some blocks.
    * @param {ReadableStream<Uint8Array>} body
    * @param {{storedCount: number, totalCount: number}} progress
    */
@@ -106,7 +111,7 @@ class StagedDelta {
       if (!header || !hasTrailer) throw new Error("The device's list of files has ended early.");
       // An entry that has left a limited phone's folders must not stay in a segment.
       if (header.scoped) this.#discardParts((part) => part.hasRemovedRows);
-      isFinished = this.#isComplete;
+      isFinished = this.#isComplete && !this.isPartial;
     } finally {
       if (header && !isFinished) await this.#startWrite();
       await this.#lastWrite.completion;
@@ -119,6 +124,7 @@ class StagedDelta {
   #applyHeader(header) {
     if (header.format !== FORMAT)
       throw new Error("The device has another version of this page. Close it and open it again.");
+    this.isPartial = Boolean(header.partial);
     // These reads share a transaction, and overlap with the download.
     for (const key of header.expected_keys) this.#loadPrevious(key).catch(() => null); // The frame's own read reports it.
     this.#lastWrite.millis = performance.now();

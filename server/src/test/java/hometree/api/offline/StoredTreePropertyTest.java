@@ -59,6 +59,7 @@ class StoredTreePropertyTest {
   private static final long MAX_EXACT_MILLIS = 1000L << 42;
 
   private final Random random = new Random();
+  private final Random partialRandom = new Random();
   private final RandomRules rules = new RandomRules(new Random());
   private final Map<List<String>, PartIndex> indexesByFolderIds = new HashMap<>();
   private final List<PartIndex> earlierIndexes = new ArrayList<>();
@@ -76,6 +77,7 @@ class StoredTreePropertyTest {
   void pageAnswersAsTheDevice(int seed) throws IOException {
     random.setSeed(seed * 7919L);
     rules.random.setSeed(seed);
+    partialRandom.setSeed(seed * 31L);
     RandomTree tree = new RandomTree(random, seed % 2 == 0 ? 150 : 25);
     boolean isLarge = seed % 6 == 0;
     tree.addFiles(isLarge ? BULK_FILE_COUNT : 30);
@@ -175,21 +177,42 @@ class StoredTreePropertyTest {
 
   private boolean syncPage(PageProcess page, PartIndex index, boolean isScoped) throws IOException {
     return page.syncTree(request -> {
-      byte[] response = encodeDelta(index, request, isScoped);
+      boolean isPartial =
+          !isScoped && request.contains("\"accepts_partial\":true") && partialRandom.nextBoolean();
+      byte[] response =
+          isPartial ? encodeEarlyRows(request) : encodeDelta(index, request, isScoped);
       return random.nextInt(4) == 0
           ? Arrays.copyOf(response, random.nextInt(response.length))
           : response;
     });
   }
 
+  /** The rows may be of any earlier snapshot. */
+  private byte[] encodeEarlyRows(String request) {
+    PartIndex index = earlierIndexes.get(partialRandom.nextInt(earlierIndexes.size()));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      new EarlyRows(index.view.getState()).writeNewBlocks(output, parseRequest(request));
+      return inflateResponse(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static DeltaRequest parseRequest(String request) {
+    return DeltaRequest.parseJson(Json.parseObject(request.getBytes(UTF_8), "the request"));
+  }
+
+  private static byte[] inflateResponse(ByteArrayOutputStream output) throws IOException {
+    return new InflaterInputStream(new ByteArrayInputStream(output.toByteArray())).readAllBytes();
+  }
+
   private static byte[] encodeDelta(PartIndex index, String request, boolean isScoped) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
-      new DeltaWriter(
-              index,
-              DeltaRequest.parseJson(Json.parseObject(request.getBytes(UTF_8), "the request")))
+      new DeltaWriter(index, parseRequest(request))
           .writeDelta(output, json -> json.writeBooleanField("scoped", isScoped));
-      return new InflaterInputStream(new ByteArrayInputStream(output.toByteArray())).readAllBytes();
+      return inflateResponse(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,6 +1,5 @@
 package hometree.harness.bench.phones;
 
-import hometree.harness.client.PageQuery;
 import hometree.harness.Directories;
 import hometree.harness.bench.household.BenchHousehold;
 import hometree.harness.bench.household.DeviceLimits;
@@ -8,6 +7,7 @@ import hometree.harness.bench.load.BacklogEdits;
 import hometree.harness.client.ApiClient;
 import hometree.harness.client.ApiResponse;
 import hometree.harness.client.Edit;
+import hometree.harness.client.PageQuery;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.DeviceSpec;
 import hometree.harness.process.LocalHousehold;

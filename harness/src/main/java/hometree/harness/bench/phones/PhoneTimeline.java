@@ -4,14 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Json;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Where one phone's time goes, from the start of a measurement until it lists the change. */
 final class PhoneTimeline {
   static final int SAMPLE_INTERVAL_MILLIS = 100;
+
+  private static final int MIN_LARGE_RESPONSE_BYTES = 50_000;
 
   private record Sample(long millis, long throttledMillis, long receivedBytes) {}
 
@@ -47,18 +50,34 @@ final class PhoneTimeline {
   synchronized ObjectNode finishRecording(JsonNode events, long startMillis, long appliedMillis) {
     recordSample();
     isFinished = true;
-    JsonNode response =
+    LongSummaryStatistics responseMillis =
         events
             .path("deltas")
             .valueStream()
             .filter(delta -> delta.path("end").asLong() > startMillis)
-            .max(Comparator.comparingLong(delta -> delta.path("bytes").asLong()))
-            .orElse(Json.createObject());
+            .filter(delta -> delta.path("bytes").asLong() >= MIN_LARGE_RESPONSE_BYTES)
+            .flatMap(delta -> Stream.of(delta.path("start"), delta.path("end")))
+            .mapToLong(JsonNode::asLong)
+            .summaryStatistics();
     ObjectNode result = Json.createObject().put("name", phone.name);
-    if (!response.isEmpty()) {
-      result.put("first_byte_ms", response.path("start").asLong() - startMillis);
-      result.put("last_byte_ms", response.path("end").asLong() - startMillis);
+    if (responseMillis.getCount() > 0) {
+      result.put("first_byte_ms", responseMillis.getMin() - startMillis);
+      result.put("last_byte_ms", responseMillis.getMax() - startMillis);
     }
+    result.set(
+        "responses",
+        Json.toTree(
+            events
+                .path("deltas")
+                .valueStream()
+                .filter(delta -> delta.path("end").asLong() > startMillis)
+                .map(delta ->
+                    "%d to %d ms: %d bytes"
+                        .formatted(
+                            delta.path("start").asLong() - startMillis,
+                            delta.path("end").asLong() - startMillis,
+                            delta.path("bytes").asLong()))
+                .toList()));
     result.put("published_ms", events.path("published").asLong() - startMillis);
     result.put("listed_ms", events.path("listed").asLong() - startMillis);
     result.put(
@@ -69,8 +88,7 @@ final class PhoneTimeline {
         .forEach((type, total) -> cpu.put(type, total - initialCpuMillis.getOrDefault(type, 0L)));
     return result.set(
         "spent_ms",
-        Json.toTree(
-            attributeTime(events, startMillis, appliedMillis, response.path("end").asLong())));
+        Json.toTree(attributeTime(events, startMillis, appliedMillis, responseMillis.getMax())));
   }
 
   /**
