@@ -69,16 +69,22 @@ final class RangeFilters {
   private RowFilter createDateRowFilter(long min, long max, boolean usesCameraDate) {
     int[] rows = new int[Long.SIZE];
     long[] takenSeconds = new long[Long.SIZE];
+    long[] modifiedMillis = new long[Long.SIZE];
     return (firstRow, candidates) -> {
       int count = listRows(firstRow, candidates, rows);
       if (usesCameraDate) {
         table.readTakenSeconds(rows, count, takenSeconds);
       }
       long matches = 0;
+      boolean hasModifiedMillis = false;
       for (int index = 0; index < count; index++) {
         long seconds = usesCameraDate ? takenSeconds[index] : Body.NO_DATE;
         if (seconds == Body.NO_DATE) {
-          long millis = table.getModifiedMillis(rows[index]);
+          if (!hasModifiedMillis) {
+            table.readModifiedMillis(rows, count, modifiedMillis);
+            hasModifiedMillis = true;
+          }
+          long millis = modifiedMillis[index];
           seconds = millis / 1000;
           // The zone's offset can change the answer only near a bound, and is slow to look up.
           if (isNearBound(seconds, min) || isNearBound(seconds, max)) {

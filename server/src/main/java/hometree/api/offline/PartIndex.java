@@ -101,7 +101,8 @@ final class PartIndex {
     return block.loadBlock();
   }
 
-  private void runWorker() {
+  /** Derives blocks until every one has been started. */
+  void runWorker() {
     try {
       boolean hasPendingBlocks = true;
       while (hasPendingBlocks) {

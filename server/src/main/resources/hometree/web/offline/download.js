@@ -15,20 +15,25 @@ const IDLE_TIMEOUT_MILLIS = 10_000;
 export async function startDownload(operation, options = {}, maxIdleMillis) {
   const request = new AbortController();
   const monitor = new AbortController();
-  let timer = 0;
+  let [timer, progressMillis] = [0, 0];
   const clearTimer = () => {
     clearTimeout(timer);
     timer = 0;
   };
+  // Setting a timer for each piece of a large response would cost a phone as much as reading it.
   const recordProgress = () => {
-    clearTimer();
+    progressMillis = performance.now();
     if (maxIdleMillis) startTimer();
+    else if (timer) clearTimer();
+  };
+  const checkProgress = () => {
+    const remainingMillis = maxIdleMillis ? progressMillis + maxIdleMillis - performance.now() : 0;
+    if (remainingMillis > 0) return void (timer = setTimeout(checkProgress, remainingMillis));
+    request.abort(new ApiError("unreachable", "the device has stopped answering"));
+    monitor.abort();
   };
   const startTimer = () =>
-    (timer ||= setTimeout(() => {
-      request.abort(new ApiError("unreachable", "the device has stopped answering"));
-      monitor.abort();
-    }, maxIdleMillis ?? IDLE_TIMEOUT_MILLIS));
+    (timer ||= setTimeout(checkProgress, maxIdleMillis ?? IDLE_TIMEOUT_MILLIS));
   monitor.signal.addEventListener("abort", clearTimer);
   options.signal?.addEventListener("abort", () => monitor.abort(), { signal: monitor.signal });
   subscribe("status", () => liveState.errorCode === "unreachable" && startTimer(), monitor.signal);
