@@ -26,6 +26,7 @@ public final class LoadSignal {
   private volatile long requestNanos = Long.MIN_VALUE;
   private volatile long bulkWorkNanos = Long.MIN_VALUE;
   private volatile long backlogNanos = Long.MIN_VALUE;
+  private volatile long deltaEndNanos = Long.MIN_VALUE;
   private volatile long backlogStartNanos = Long.MIN_VALUE;
 
   /** Of the last commit, or else of the start. */
@@ -93,7 +94,9 @@ public final class LoadSignal {
    * #QUIET_PERIOD}, which covers a reconnection and lets the work continue during a long crawl.
    */
   public boolean hasUrgentBacklog() {
-    return (hasBacklog() || deltaCount.get() > 0)
+    boolean hasDelta =
+        deltaCount.get() > 0 || monotonicNanos.getAsLong() < deltaEndNanos + BACKLOG_GAP.toNanos();
+    return (hasBacklog() || hasDelta)
         && monotonicNanos.getAsLong() < backlogStartNanos + QUIET_PERIOD.toNanos();
   }
 
@@ -103,6 +106,7 @@ public final class LoadSignal {
   }
 
   public void finishDelta() {
+    deltaEndNanos = monotonicNanos.getAsLong();
     deltaCount.decrementAndGet();
   }
 

@@ -4,7 +4,7 @@ import { loadNameKeys } from "./name-keys.js";
 import { INDEX_NAMES, IndexedValues } from "./segment-indexes.js";
 import { sealValue } from "./stored-value.js";
 import { SYNC_LOCK } from "./tree-download.js";
-import { valueCache } from "./tree-store.js";
+import { rewriteSparsePacks, valueCache } from "./tree-store.js";
 import { SNAPSHOT_LOCK, loadManifest } from "./tree-sync.js";
 import { formatIndexKey } from "./value-cache.js";
 import { loadPackedKeys, writePacks } from "./value-packs.js";
@@ -30,7 +30,11 @@ export function writeIndexes() {
   return navigator.locks.request("indexes", async () => {
     for (let hasMore = true; hasMore;) {
       await navigator.locks.request(SYNC_LOCK, () => null); // A running sync needs the processor.
-      hasMore = await navigator.locks.request(SNAPSHOT_LOCK, { mode: "shared" }, writeBatch);
+      hasMore = await navigator.locks.request(
+        SNAPSHOT_LOCK,
+        { mode: "shared" },
+        async () => (await writeBatch()) || rewriteSparsePacks(),
+      );
     }
   });
 }

@@ -20,8 +20,13 @@ const INVENTORY_KEY = "inventory";
 /** Present from a check of the inventory until a read finds damage. */
 const VERIFIED_KEY = "verified";
 
-/** An entry that has left a limited phone's folders must not stay in a pack, so there it is 0. */
 const MAX_UNUSED_FRACTION = 0.5;
+const BATCH_PACKS = 4;
+
+/** @type {Set<string>} the deleted parts whose values packs may still have */
+const unusedPackedIds = new Set();
+/** Whether a pack may be mostly unused. */
+let hasSparsePacks = false;
 
 /** @type {TreeStore} */
 const store = {
@@ -90,13 +95,12 @@ export async function readManifest(key = MANIFEST_KEY) {
 export async function verifyInventory(inventory, retained) {
   // The deletions come first, because a full store refuses any other write.
   if (retained) {
-    const keys = [...(await readKeys("chunks")), ...(await loadPackedKeys()).keys()];
-    await deleteUnusedParts(keys.filter(isValueKey).map(getPartId), retained);
+    const keys = [...(await readKeys("chunks")), ...(await listPackedKeys())];
+    await deleteParts(await findUnusedParts(keys.filter(isValueKey).map(getPartId), retained));
   }
   // Damage that a read finds from now on removes the key again.
   await runTransaction("chunks", "readwrite", (chunks) => chunks.put("", VERIFIED_KEY));
-  const packedKeys = (await readPacks()).flatMap(({ ranges }) => Object.keys(ranges));
-  const countsById = countValues([...(await readKeys("chunks")), ...packedKeys]);
+  const countsById = countValues([...(await readKeys("chunks")), ...(await listPackedKeys())]);
   for (const [key, part] of Object.entries(inventory.parts)) {
     if (
       [part, ...(part.segments ?? [])].some(
@@ -128,21 +132,49 @@ function getPartId(key) {
   return key.split(" ", 1)[0] ?? "";
 }
 
+async function listPackedKeys() {
+  return (await readPacks()).flatMap(({ ranges }) => Object.keys(ranges));
+}
+
 /**
- * Deletes the values of those of the parts `ids` that none of `inventories` has.
+ * Resolves to those of the parts `ids` that none of `inventories` has. No sync may be running.
  * @param {string[]} ids
  * @param {Inventory[]} inventories
  */
-export async function deleteUnusedParts(ids, inventories) {
+export async function findUnusedParts(ids, inventories) {
   const usedIds = new Set(inventories.flatMap(listStoredParts).map(({ id }) => id));
-  const unusedIds = new Set(ids.filter((id) => !usedIds.has(id)));
-  // A key is an ID, a space and a name. "!" follows the space.
-  const ranges = Array.from(unusedIds, (id) => IDBKeyRange.bound(id, `${id}!`, false, true));
-  if (ranges.length > 0) await deleteValues("chunks", ranges);
   const isScoped = inventories.some((inventory) => "isScoped" in inventory && inventory.isScoped);
-  const packedKeys = [...(await loadPackedKeys()).keys()];
-  if (isScoped || packedKeys.some((key) => unusedIds.has(getPartId(key))))
-    await compactPacks((key) => usedIds.has(getPartId(key)), isScoped ? 0 : MAX_UNUSED_FRACTION);
+  const allIds = isScoped ? [...ids, ...(await listPackedKeys()).map(getPartId)] : ids;
+  return { ids: new Set(allIds.filter((id) => !usedIds.has(id))), isScoped };
+}
+
+/**
+ * Deletes the values of parts that nobody reads, except from packs that have others too.
+ * @param {{ids: Set<string>, isScoped: boolean}} unused a result of `findUnusedParts`
+ */
+export async function deleteParts({ ids, isScoped }) {
+  if (ids.size === 0) return;
+  // A key is an ID, a space and a name. "!" follows the space.
+  const ranges = Array.from(ids, (id) => IDBKeyRange.bound(id, `${id}!`, false, true));
+  await deleteValues("chunks", ranges);
+  const packedIds = Array.from((await loadPackedKeys()).keys(), getPartId);
+  const deletedIds = isScoped ? [...ids] : packedIds.filter((id) => ids.has(id));
+  if (deletedIds.length === 0) return;
+  deletedIds.forEach((id) => unusedPackedIds.add(id));
+  hasSparsePacks = true;
+  // An entry that has left a limited phone's folders must not stay in a pack.
+  await (isScoped ? compactPacks(isUsedKey, 0) : compactPacks(isUsedKey, MAX_UNUSED_FRACTION, 0));
+}
+
+/** Rewrites a few packs that are mostly unused, and resolves to whether there were any. */
+export async function rewriteSparsePacks() {
+  hasSparsePacks &&= (await compactPacks(isUsedKey, MAX_UNUSED_FRACTION, BATCH_PACKS)) > 0;
+  return hasSparsePacks;
+}
+
+/** @param {string} key */
+function isUsedKey(key) {
+  return !unusedPackedIds.has(getPartId(key));
 }
 
 /** @param {unknown} error */

@@ -11,7 +11,8 @@ import { SYNC_LOCK, downloadSnapshot } from "./tree-download.js";
 import {
   MANIFEST_KEY,
   SYNC_TIME_KEY,
-  deleteUnusedParts,
+  deleteParts,
+  findUnusedParts,
   isStoreVerified,
   publishManifest,
   readInventory,
@@ -31,6 +32,7 @@ const SESSION_TIMEOUT_MILLIS = 30_000;
 const [MIN_IDLE_MILLIS, MAX_IDLE_MILLIS] = [4000, 300_000];
 
 const DELETION_DELAY_MILLIS = 2000;
+const LOCK_RETRY_MILLIS = 100;
 
 /** @type {Set<string>} at least the parts that the syncs since the last deletion have replaced */
 const replacedPartIds = new Set();
@@ -177,15 +179,19 @@ async function replaceSnapshot(previous) {
 /** Waits, so that the views show the new snapshot first. */
 const deleteReplacedParts = coalesceCalls(async () => {
   await sleep(DELETION_DELAY_MILLIS);
-  await navigator.locks.request(SYNC_LOCK, async () => {
+  const unused = await navigator.locks.request(SYNC_LOCK, async () => {
     const manifest = await loadManifest();
     const inventory = await readInventory(manifest);
-    const inventories = manifest ? [inventory, manifest] : [inventory];
-    await navigator.locks.request(SNAPSHOT_LOCK, () =>
-      deleteUnusedParts([...replacedPartIds], inventories),
-    );
+    const ids = [...replacedPartIds];
     replacedPartIds.clear();
+    return findUnusedParts(ids, manifest ? [inventory, manifest] : [inventory]);
   });
+  // A waiting request would stop all new readers until the slowest one has finished.
+  const options = { ifAvailable: !unused.isScoped };
+  const deleteIfLocked = (/** @type {Lock | null} */ lock) =>
+    lock ? deleteParts(unused).then(() => true) : false;
+  while (!(await navigator.locks.request(SNAPSHOT_LOCK, options, deleteIfLocked)))
+    await sleep(LOCK_RETRY_MILLIS);
 });
 
 /**

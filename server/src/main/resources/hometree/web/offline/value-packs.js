@@ -233,10 +233,12 @@ export function deleteValue(chunks, key) {
 
 /**
  * Deletes the packs without a used value, and rewrites those with too many others if there is room.
+ * Resolves to the number of packs that it has removed.
  * @param {(key: string) => boolean} isUsed
  * @param {number} maxUnusedFraction of a pack's bytes
+ * @param {number} maxRewrittenCount of packs
  */
-export async function compactPacks(isUsed, maxUnusedFraction) {
+export async function compactPacks(isUsed, maxUnusedFraction, maxRewrittenCount = Infinity) {
   const usages = (await readPacks()).map((pack) => {
     const used = Object.entries(pack.ranges).filter(([key]) => isUsed(key));
     const usedBytes = used.reduce((sum, [, [start, end]]) => sum + end - start, 0);
@@ -247,7 +249,8 @@ export async function compactPacks(isUsed, maxUnusedFraction) {
   );
   // The deletions come first, because a full store refuses any other write.
   const batches = [sparse.filter(({ keys }) => keys.length === 0)];
-  const partlyUsed = sparse.filter(({ keys }) => keys.length > 0);
+  const partlyUsed = sparse.filter(({ keys }) => keys.length > 0).slice(0, maxRewrittenCount);
+  let removedCount = 0;
   while (partlyUsed.length > 0) batches.push(partlyUsed.splice(0, MAX_RECENT_PACKS));
   for (const batch of batches.filter(({ length }) => length > 0)) {
     const values = new Map();
@@ -258,7 +261,11 @@ export async function compactPacks(isUsed, maxUnusedFraction) {
     await Promise.all(batch.flatMap(({ keys }) => keys).map(copyValue));
     await writeValues(values, (chunks) =>
       batch.map(({ pack }) => ["pack", "index"].map((kind) => chunks.delete([kind, pack.id]))),
-    ).catch((error) => isStorageFull(error) || Promise.reject(error));
+    ).then(
+      () => (removedCount += batch.length),
+      (error) => isStorageFull(error) || Promise.reject(error),
+    );
     packsByKey = null;
   }
+  return removedCount;
 }
