@@ -43,6 +43,7 @@ public final class Job implements AutoCloseable {
   private TaskRunner.@Nullable Timer timer;
   private @Nullable Duration repeatInterval;
   private boolean isRunning;
+  private boolean isPauseSkipped;
   private volatile boolean isClosed;
 
   Job(Scheduler scheduler, String name, WorkClass workClass, SlicedWork work) {
@@ -76,6 +77,11 @@ public final class Job implements AutoCloseable {
   public void startPolling() {
     scheduler.getPollTimer().addJob(this);
     signal();
+  }
+
+  /** Lets the next run follow the current one at once, even on a busy device. */
+  public synchronized void skipPause() {
+    isPauseSkipped = true;
   }
 
   synchronized void signalUnlessRunning(Duration delay) {
@@ -170,11 +176,12 @@ public final class Job implements AutoCloseable {
       dueNanos = Math.min(dueNanos, nowNanos + retryDelayNanos);
       pauseEndNanos = nowNanos + MIN_RETRY_DELAY.toNanos();
     }
-    if (workClass == WorkClass.MAINTENANCE && scheduler.getLoad().isBusy()) {
+    if (workClass == WorkClass.MAINTENANCE && !isPauseSkipped && scheduler.getLoad().isBusy()) {
       long pauseNanos =
           Math.min(PAUSE_FACTOR * (nowNanos - startNanos), LoadSignal.QUIET_PERIOD.toNanos());
       pauseEndNanos = Math.max(pauseEndNanos, nowNanos + pauseNanos);
     }
+    isPauseSkipped = false;
     isRunning = false;
     restartTimer();
   }

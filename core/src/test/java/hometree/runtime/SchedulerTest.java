@@ -101,6 +101,25 @@ class SchedulerTest {
   }
 
   @Test
+  void skipPauseAffectsOnlyTheNextRun() {
+    scheduler.getLoad().recordRequest();
+    Job job =
+        scheduler.createSlicedJob(
+            "job",
+            WorkClass.MAINTENANCE,
+            _ -> {
+              startMillis.add(nowMillis);
+              nowMillis += 50;
+              return startMillis.size() < 3;
+            });
+    job.skipPause();
+    job.signal();
+
+    runUntil(1000);
+    assertThat(startMillis).containsExactly(0L, 50L, 250L);
+  }
+
+  @Test
   void executorLimitsItsWorkersAndSurvivesAFailedTask() {
     Queue<Runnable> workers = new ArrayDeque<>();
     LimitedExecutor executor = new LimitedExecutor(workers::add, 1);

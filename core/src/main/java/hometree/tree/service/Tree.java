@@ -30,6 +30,9 @@ public final class Tree implements AutoCloseable {
   /** Lets snapshots coalesce. */
   private static final Duration MAINTENANCE_DELAY = Duration.ofMillis(20);
 
+  /** Exceeds the time between two batches of a crawl. */
+  private static final Duration BULK_WORK_GAP = Duration.ofSeconds(1);
+
   private static final Duration EXPIRY_INTERVAL = CursorStore.COMPACTED_IDLE_TIMEOUT.dividedBy(3);
 
   private final Replica replica;
@@ -166,8 +169,13 @@ public final class Tree implements AutoCloseable {
 
   private boolean runMaintenanceSlice(BooleanSupplier isSliceOver) {
     boolean hasMoreWork = index.runMaintenance(isSliceOver);
-    if (index.isUsageOutdated()) {
+    if (!hasMoreWork && index.isUsageOutdated()) {
       usageJob.signalAfter(LoadSignal.QUIET_PERIOD);
+    }
+    // A page scans the segments that are not sealed, so a pause would only slow the clients.
+    if (hasMoreWork
+        && !replica.environment.scheduler().getLoad().hasBulkWorkWithin(BULK_WORK_GAP)) {
+      maintenanceJob.skipPause();
     }
     return hasMoreWork;
   }
