@@ -107,11 +107,11 @@ class LargeDirectoryTest extends ScanTestBase {
 
     @Override
     public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
+      statusReadCount.incrementAndGet();
       String name = path.getName().toString();
       if (!name.startsWith("file-") && !name.startsWith("renamed-")) {
         return super.readStatus(path);
       }
-      statusReadCount.incrementAndGet();
       int number = parseNumber(name);
       return number >= deletedCount && getName(number).equals(path.getName())
           ? getStatus(number)

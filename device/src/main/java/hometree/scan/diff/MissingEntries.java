@@ -16,6 +16,7 @@ import hometree.scan.disk.UnreadableEntriesException;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreRules;
+import hometree.scan.ignore.IgnoreRules.DirectoryMatcher;
 import hometree.scan.record.Directory;
 import hometree.scan.record.Records;
 import hometree.scan.volume.AbsenceEvidence;
@@ -171,11 +172,12 @@ final class MissingEntries {
       context.reportUnreadable(path, e);
       return;
     }
+    DirectoryMatcher matcher = rules.createMatcher(path);
     List<Revision> absent =
-        winners.stream().filter(winner -> isAbsent(path, winner, branches)).toList();
+        winners.stream().filter(winner -> isAbsent(path, matcher, winner, branches)).toList();
     Map<Long, FileName> subdirectories =
         absent.stream().anyMatch(winner -> winner.body().type() == RecordType.DIRECTORY)
-            ? listSubdirectories(path)
+            ? listSubdirectories(path, matcher)
             : Map.of();
     Directory directory = absent.isEmpty() ? null : context.openDirectory(directoryId);
     if (directory == null) {
@@ -191,15 +193,18 @@ final class MissingEntries {
         findings.addMissing(id);
       } else if (isMovedAway(path, winner)) {
         onMovedAway.accept(id);
-      } else if (confirmDeletion(path, winner, hasUnverifiableBranches)) {
-        deleteEntry(path, winner);
+      } else if (confirmDeletion(path, matcher, winner, hasUnverifiableBranches)) {
+        deleteEntry(path, matcher, winner);
       }
     }
   }
 
   /** Returns false, and reports why, if the absent entry of {@code winner} may still exist. */
   private boolean confirmDeletion(
-      VolumePath directory, Revision winner, boolean hasUnverifiableBranches) {
+      VolumePath directory,
+      DirectoryMatcher matcher,
+      Revision winner,
+      boolean hasUnverifiableBranches) {
     FileName name = new FileName(winner.body().data());
     UnconfirmedDisks disks = context.guard().getMounts().getUnconfirmedDisks();
     Id disk = disks.findDisk(context.getSnapshot(), winner.body().parent());
@@ -215,7 +220,7 @@ final class MissingEntries {
             .findDoubt();
     // An entry that is now ignored, or has given way to one of another type, has not vanished.
     if (doubt == null
-        || rules.isIgnored(directory, name, winner.body().type() == RecordType.DIRECTORY)
+        || matcher.isIgnored(name, winner.body().type() == RecordType.DIRECTORY)
         || context.tryReadStatus(path) != null
         || context.mirrorsHousehold(winner.body().parent())
         || context.mirrorsHousehold(winner.key().subject())) {
@@ -234,10 +239,10 @@ final class MissingEntries {
   }
 
   /** A mount point that was removed with its parent keeps its entries too. */
-  private void deleteEntry(VolumePath directory, Revision winner) {
+  private void deleteEntry(VolumePath directory, DirectoryMatcher matcher, Revision winner) {
     FileName name = new FileName(winner.body().data());
     boolean isDirectory = winner.body().type() == RecordType.DIRECTORY;
-    boolean isExcluded = name.isValid() && rules.isIgnored(directory, name, isDirectory);
+    boolean isExcluded = name.isValid() && matcher.isIgnored(name, isDirectory);
     boolean keepsMounts =
         !acceptsDisk
             && isDirectory
@@ -261,7 +266,7 @@ final class MissingEntries {
    * Returns the subdirectories by identity. The notification of a rename can be late or absent, and
    * deleting a renamed directory would hide everything in it until the new name is seen.
    */
-  private Map<Long, FileName> listSubdirectories(VolumePath path) {
+  private Map<Long, FileName> listSubdirectories(VolumePath path, DirectoryMatcher matcher) {
     Map<Long, FileName> names = new HashMap<>();
     try {
       context
@@ -269,7 +274,7 @@ final class MissingEntries {
           .listDirectory(
               path,
               (name, status) -> {
-                if (status.isDirectory() && !rules.isIgnored(path, name, true)) {
+                if (status.isDirectory() && !matcher.isIgnored(name, true)) {
                   names.put(status.identity(), name);
                 }
               });
@@ -286,7 +291,11 @@ final class MissingEntries {
     return name.isValid() && context.dirtyPaths().tryStartMoveSearch(directory.resolve(name));
   }
 
-  private boolean isAbsent(VolumePath directory, Revision winner, List<VolumeFileSystem> branches) {
+  private boolean isAbsent(
+      VolumePath directory,
+      DirectoryMatcher matcher,
+      Revision winner,
+      List<VolumeFileSystem> branches) {
     FileName name = new FileName(winner.body().data());
     if (!name.isValid()) {
       return true;
@@ -309,7 +318,7 @@ final class MissingEntries {
       boolean isAbsent =
           status == null
               || status.type() != winner.body().type()
-              || rules.isIgnored(directory, name, status.isDirectory());
+              || matcher.isIgnored(name, status.isDirectory());
       if (isAbsent && winner.body().type() == RecordType.DIRECTORY) {
         context.report().removeProblemsWithin(path);
       } else if (isAbsent) {
@@ -317,7 +326,7 @@ final class MissingEntries {
       }
       return isAbsent;
     } catch (IOException e) {
-      if (rules.isIgnored(directory, name, winner.body().type() == RecordType.DIRECTORY)) {
+      if (matcher.isIgnored(name, winner.body().type() == RecordType.DIRECTORY)) {
         return true;
       }
       context.reportUnreadable(path, e);

@@ -140,10 +140,35 @@ public final class IgnoreRules {
 
   /** Returns whether an entry of {@code directory} is ignored; false if that cannot be decided. */
   public boolean isIgnored(VolumePath directory, FileName name, boolean isDirectory) {
-    try {
-      return isIgnored(loadScope(directory), directory.resolve(name), isDirectory);
-    } catch (IOException e) {
-      return false;
+    return new DirectoryMatcher(directory).isIgnored(name, isDirectory);
+  }
+
+  public DirectoryMatcher createMatcher(VolumePath directory) {
+    return new DirectoryMatcher(directory);
+  }
+
+  /**
+   * Tests a batch of one directory's entries. It reads the rules of the directory and its ancestors
+   * once, at the first test. Not thread-safe.
+   */
+  public final class DirectoryMatcher {
+    private final VolumePath directory;
+    private @Nullable IgnoreScope scope;
+
+    private DirectoryMatcher(VolumePath directory) {
+      this.directory = directory;
+    }
+
+    /** Returns whether the entry {@code name} is ignored; false if that cannot be decided. */
+    public boolean isIgnored(FileName name, boolean isDirectory) {
+      try {
+        if (scope == null) {
+          scope = loadScope(directory);
+        }
+        return IgnoreRules.this.isIgnored(scope, directory.resolve(name), isDirectory);
+      } catch (IOException e) {
+        return false;
+      }
     }
   }
 
