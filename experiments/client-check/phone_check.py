@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Checks the promises for three phones, each a Chromium with two tabs, and three members with LAN listeners.
 
-All of them write and list. Phones also edit notes, read files that change, and keep a directory offline. Each phone
-has one fault at a time, and so has the set of members.
+All of them write and list. Phones also edit notes, read files that change, and keep a directory offline. A tablet
+is limited to three folders. Each phone has one fault at a time, and so has the set of members.
 """
 
 import argparse
@@ -19,7 +19,7 @@ from checks import COMMON_CHECKS, describe_request, is_refused, is_visible, sele
 from history import Event, Recorder, find_faults, run_check, select_events
 from household import wait_for_convergence, wait_until
 from network_support import Fixture
-from phone_client import NOTE_DIRECTORY, PhoneClient
+from phone_client import NOTE_DIRECTORY, TRIP_DIRECTORY, LimitedPhoneClient, PhoneClient
 from phone_support import HOST_NAME, find_free_port, send_signal
 from tree_changes import SEARCHES, TreeChanges
 from workload import (
@@ -78,6 +78,10 @@ class Scenario:
             phone.pair_browser()
             phone.files = self.files
             self.phones.append(phone)
+        tablet = LimitedPhoneClient(recorder, "tablet", fixture.root, self.members["nas"], lan_ports)
+        fixture.callback(tablet.close)
+        tablet.pair_browser(folders=["/Folder 0", "/Devices/nas/disk/archive1", TRIP_DIRECTORY])
+        self.phones.append(tablet)
         wait_for_convergence(*devices)
         for member in self.members.values():
             member.device.kill_process()
@@ -243,6 +247,15 @@ def check_availability(events: list[Event]) -> Iterator[str]:
             yield f"{describe_request(request)} has {request['entry_count']} entries"
 
 
+def check_scopes(events: list[Event]) -> Iterator[str]:
+    """Offline, a limited phone lists and finds exactly what its member gives it."""
+    for final in select_events(events, "limited_final"):
+        if "error" in final:
+            yield describe_request(final)
+        elif differences := final["tree"].items() ^ final["expected_tree"].items():
+            yield f"{describe_request(final)} differs in {sorted(differences)}"
+
+
 def check_claims(events: list[Event]) -> Iterator[str]:
     """"Ready for your trip" and "Up to date" are true. The latter may lag by the time that a fault takes to show."""
     for trip in select_events(events, "trip"):
@@ -267,4 +280,4 @@ def check_claims(events: list[Event]) -> Iterator[str]:
 
 if __name__ == "__main__":
     run_check(__doc__, run_scenario, PHONE_FAULTS + MEMBER_FAULTS,
-              [*COMMON_CHECKS, check_notes, check_availability, check_claims])
+              [*COMMON_CHECKS, check_notes, check_availability, check_scopes, check_claims])

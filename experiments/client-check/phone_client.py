@@ -2,16 +2,18 @@
 
 import contextlib
 import itertools
+import json
 import random
 import signal
 import threading
 import time
+import urllib.parse
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from history import Recorder
 from household import wait_until
-from phone_support import HOST_NAME, Phone, TcpProxy, list_descendants, send_signal
+from phone_support import HOST_NAME, Phone, TcpProxy, list_descendants, send_lan_request, send_signal
 from tree_changes import SEARCHES
 from workload import (
     SLOT_DIRECTORY,
@@ -70,9 +72,9 @@ class PhoneClient:
         self.tab_lock, self.is_killed, self.files = threading.RLock(), False, []
         self.network_lock, self.disconnection_counts = threading.Lock(), dict.fromkeys(lan_ports, 0)
 
-    def pair_browser(self) -> None:
+    def pair_browser(self, **grant: object) -> None:
         self.browser.start_browser()
-        self.browser.pair_with_device(self.name)
+        self.browser.pair_with_device(self.name, **grant)
         self.browser.pin_directory(TRIP_DIRECTORY)
         self.open_tabs()
 
@@ -198,16 +200,41 @@ class PhoneClient:
             event["is_converged"] = wait_until(lambda: is_ready() and not time.sleep(5) and is_ready())
         with self.disconnect_network():
             self.restart_browser()
-            with record_request(self.recorder, "final", client=self.name) as event:
-                event["steps"] = extract_steps(self.run_script(1, LIST_SCRIPT, SLOT_DIRECTORY)["entries"])
-                event["tree"] = self.summarize_tree()
+            self.record_stored_tree()
             self.record_trip()
+
+    def record_stored_tree(self) -> None:
+        with record_request(self.recorder, "final", client=self.name) as event:
+            event["steps"] = extract_steps(self.run_script(1, LIST_SCRIPT, SLOT_DIRECTORY)["entries"])
+            event["tree"] = self.summarize_tree()
 
     def close(self) -> None:
         if self.browser.session_id:
             send_signal(self.list_process_ids(), signal.SIGKILL)
         with contextlib.suppress(RuntimeError):
             self.browser.close()
+
+
+class LimitedPhoneClient(PhoneClient):
+    """It only syncs, while entries enter and leave its folders."""
+
+    def run_step(self, generator: random.Random) -> None:
+        if not self.is_killed and generator.random() < 0.1:
+            with contextlib.suppress(RequestFailure):
+                self.waive_lost_changes()
+
+    def record_stored_tree(self) -> None:
+        token = self.browser.device.call_api("POST", "lan/clients", {"name": self.name})["token"]
+
+        def read_entries(route: str, query: dict) -> list[dict]:
+            target = f"/v1/{route}?{urllib.parse.urlencode(query, quote_via=urllib.parse.quote)}"
+            return json.loads(send_lan_request(self.browser.proxy.target_port, token, "GET", target)[1])["entries"]
+
+        with record_request(self.recorder, "limited_final", client=self.name) as event:
+            event["expected_tree"] = summarize_tree(
+                lambda path: read_entries("list", {"path": path, "limit": 10_000, "annotations": "true"})
+            ) | summarize_searches(lambda query: read_entries("search", query), SEARCHES)
+            event["tree"] = self.summarize_tree()
 
 
 def is_exact(path: str, result: dict) -> bool:
