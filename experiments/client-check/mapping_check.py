@@ -50,7 +50,8 @@ class Scenario(away_check.Scenario):
                     undo.callback(self.clear_mappings)
             else:
                 site = self.internet.home if name == "restart_router" else self.internet.hotel
-                site.set_rules(filter_rule="drop")
+                # The router's bridge passes this chain too, and keeps working.
+                site.set_rules(filter_rule='iifname "wan" drop; oifname "wan" drop;')
                 undo.callback(self.clear_mappings if name == "restart_router" else site.set_rules)
             time.sleep(generator.uniform(8, 15))
         self.record_recovery(name)

@@ -22,12 +22,25 @@ from core_support import link_files, pause_sync
 from household import wait_for_convergence, wait_until
 from network_support import run_command
 from operator_support import Household, run_case
-from phone_support import ENTER_KEY, require_condition, send_lan_request, start_phone, write_files
+from phone_support import ENTER_KEY, Phone, enable_lan_listener, require_condition, send_lan_request, write_files
 
 PHOTOS, DOCS, WORK, TRAVEL = "/Devices/nas/photos", "/Devices/desktop/docs", "/Devices/laptop/work", "/Devices/travel"
 COMPARED_MEMBERS = ("id", "type", "size", "modified", "attributes", "tags", "links", "conflicts", "rule", "group_by")
 QUIET_PERIOD_S = 3
 VAULT = "/Devices/nas/vault"
+READ_STORE_SCRIPT = """
+const waitFor = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+if (!(await indexedDB.databases()).some(({ name }) => name === "hometree")) return [];
+const database = await waitFor(indexedDB.open("hometree"));
+const request = database.transaction(arguments[0]).objectStore(arguments[0]).getAll(arguments[1] ?? undefined);
+return waitFor(request).finally(() => database.close());
+"""
+
+
+class UpgradedPhone(Phone):
+    def read_store(self, name, key=None):
+        """Uses no module of the page, whose names differ between versions. It creates no database."""
+        return self.run_script(READ_STORE_SCRIPT, name, key)
 
 
 def parse_arguments():
@@ -197,7 +210,10 @@ class UpgradeScenario:
             self.check_equal("the restored files", restored, {"a.txt": "docs tax/a", "b.txt": "docs tax/b"})
 
     def queue_phone_edits(self):
-        self.phone = phone = self.household.enter_context(start_phone(self.root, self.nas))
+        self.phone = phone = UpgradedPhone(self.root / "phone", self.nas, enable_lan_listener(self.nas))
+        self.household.callback(phone.close)
+        phone.start_browser()
+        phone.pair_with_device()
         self.revoked_token = self.nas.call_api("POST", "lan/clients", {"name": "revoked"})["token"]
         self.nas.call_api("DELETE", "lan/clients", name="revoked")
         grant = {"name": "limited", "folders": ["/Album"], "read_only": True}
