@@ -111,7 +111,7 @@ def check_content(events: list[Event]) -> Iterator[str]:
 def check_convergence(events: list[Event]) -> Iterator[str]:
     """P4: all clients list one tree within 60 s, and no process has exited."""
     for event in select_events(events, "convergence", is_converged=False):
-        yield f"{describe_request(event)} timed out"
+        yield f"{describe_request(event)} timed out {event.get('texts', '')}"
     for event in select_events(events, "process"):
         if event["exit_status"] is not None:
             yield f"{event['client']} exited with status {event['exit_status']}"

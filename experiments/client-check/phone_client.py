@@ -193,8 +193,8 @@ class PhoneClient:
         """Waits until the page claims to be ready, and then lists what survives a kill without a network."""
         def is_ready() -> bool:
             self.waive_lost_changes()
-            texts = self.run_script(0, "return [getText('#sync-state'), getText('#readiness h2')]")
-            return texts == ["Up to date", "Ready for your trip"]
+            event["texts"] = self.run_script(0, "return ['#sync-state', '#readiness h2', '#banner'].map(getText)")
+            return event["texts"][:2] == ["Up to date", "Ready for your trip"]
 
         with self.recorder.record_event("convergence", client=self.name) as event:
             event["is_converged"] = wait_until(lambda: is_ready() and not time.sleep(5) and is_ready())

@@ -28,6 +28,11 @@ PHOTOS, DOCS, WORK, TRAVEL = "/Devices/nas/photos", "/Devices/desktop/docs", "/D
 COMPARED_MEMBERS = ("id", "type", "size", "modified", "attributes", "tags", "links", "conflicts", "rule", "group_by")
 QUIET_PERIOD_S = 3
 VAULT = "/Devices/nas/vault"
+IS_CACHED_SCRIPT = """
+const names = await caches.keys();
+const responses = await Promise.all(names.map((cacheName) => caches.match(arguments[0], { cacheName })));
+return (await Promise.all(responses.map((response) => response?.text()))).includes(arguments[1]);
+"""
 READ_STORE_SCRIPT = """
 const waitFor = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
 if (!(await indexedDB.databases()).some(({ name }) => name === "hometree")) return [];
@@ -338,11 +343,12 @@ class UpgradeScenario:
         time.sleep(QUIET_PERIOD_S)
         # Chromium checks for a new service worker only after loading a URL that opens no event stream.
         phone.load_page("v1/status")
+        served_script = send_lan_request(phone.proxy.target_port, self.limited_token, "GET", "/main.js")[1].decode()
+        wait_until(lambda: phone.run_script(IS_CACHED_SCRIPT, phone.page_url + "main.js", served_script), 120)
         time.sleep(10)
         self.check_phone_offline("the pinned file before the first sync of the new page")
-        stored_script = phone.run_script("return (await caches.match('main.js')).text()")
-        served_script = send_lan_request(phone.proxy.target_port, self.limited_token, "GET", "/main.js")[1].decode()
-        self.check_equal("the phone has the new page", stored_script == served_script, True)
+        has_new_page = phone.run_script("return await (await fetch('main.js')).text() === arguments[0]", served_script)
+        self.check_equal("the offline phone has the new page", has_new_page, True)
         self.check_equal("pending edits after the upgrade", phone.count_pending_edits(), 5)
         phone.select_entry(f"{PHOTOS}/trip/a.txt")
         phone.append_to_note("4")
