@@ -40,8 +40,8 @@ PAIRED_MEMBERS = {"phone1": "nas", "phone2": "nas", "phone3": "desktop"}
 # The page polls the status every 1.5 s, with a timeout of 5 s.
 STATUS_SLACK_S = 10
 LISTING_DEADLINE_S = 10
-# A phone stores rows in blocks of this many IDs.
-BLOCK_ROW_COUNT = 8192
+# A phone stores rows in blocks of 8,192 IDs, and sorts a listing of more rows by an index.
+ARCHIVE_FILE_COUNT = 8600
 SLOT_BLOCK_COUNT = 3
 DELETE_VALUE_SCRIPT = """
 const database = modules["offline/database.js"], keys = [...(await database.readKeys("chunks"))];
@@ -94,7 +94,7 @@ class Scenario:
         (owner.volume / "slots").mkdir()
         for block_index in range(SLOT_BLOCK_COUNT):
             if block_index:
-                owner.create_files(f"archive{block_index}", BLOCK_ROW_COUNT)
+                owner.create_files(f"archive{block_index}", ARCHIVE_FILE_COUNT)
                 owner.device.rescan_volumes()
             for index in range(block_index, SLOT_COUNT, SLOT_BLOCK_COUNT):
                 (owner.volume / f"slots/{index:05}.txt").write_text(f"slot {index}")

@@ -46,6 +46,11 @@ const stateBefore = getText("#sync-state");
 const { entries } = await getJson("list", { path: arguments[0], limit: 10000, annotations: true });
 return { entries, isUpToDate: [stateBefore, getText("#sync-state")].every((state) => state === "Up to date") };
 """
+# A page writes its indexes only while it is idle, and some only for large trees.
+INDEX_SCRIPT = """
+const result = modules["offline/index-writer.js"].writeIndexes(256).catch(() => null);
+if (arguments[0]) await result;
+"""
 WAIVER_SCRIPT = """
 const button = [...document.querySelectorAll("#banner button")].find((b) => b.textContent === "Continue without them");
 if (arguments[0]) button?.click();
@@ -135,6 +140,8 @@ class PhoneClient:
                 action(generator.randrange(2), generator)
                 if generator.random() < 0.2:
                     self.waive_lost_changes()
+                elif generator.random() < 0.1:
+                    self.run_script(generator.randrange(2), INDEX_SCRIPT, False)
 
     def waive_lost_changes(self) -> None:
         """Presses the button that a page shows once no member has a change that it has stored."""
@@ -198,6 +205,8 @@ class PhoneClient:
 
         with self.recorder.record_event("convergence", client=self.name) as event:
             event["is_converged"] = wait_until(lambda: is_ready() and not time.sleep(5) and is_ready())
+        if self.name != "phone1":
+            self.run_script(0, INDEX_SCRIPT, True)
         with self.disconnect_network():
             self.restart_browser()
             self.record_stored_tree()
@@ -222,6 +231,7 @@ class LimitedPhoneClient(PhoneClient):
         if not self.is_killed and generator.random() < 0.1:
             with contextlib.suppress(RequestFailure):
                 self.waive_lost_changes()
+                self.run_script(0, INDEX_SCRIPT, False)
 
     def record_stored_tree(self) -> None:
         token = self.browser.device.call_api("POST", "lan/clients", {"name": self.name})["token"]
