@@ -165,11 +165,17 @@ def check_read_failures(events: list[Event]) -> Iterator[str]:
             yield f"{describe_request(read)} of {read['owner']}, during {describe_faults(faults)}"
 
 
+def is_waiting_for_disk(request: Event, fault: Event) -> bool:
+    """A reachable owner has 60 s to record the new version that a read finds."""
+    return fault["fault"].startswith("block_") and fault["target"] == request.get("owner")
+
+
 def check_deadlines(events: list[Event]) -> Iterator[str]:
     """P2: a read is refused, or gets further bytes, within 3 s. Local requests need no peer."""
     for request in events:
         if request["kind"] not in ("read", "list", "write") or any(
-                fault["target"] == request["client"] for fault in find_faults(events, request, 1)):
+                fault["target"] == request["client"] or is_waiting_for_disk(request, fault)
+                for fault in find_faults(events, request, 1)):
             continue
         start, end = request.get("longest_wait", (request["start"], request["end"]))
         is_refused = is_failure(request)

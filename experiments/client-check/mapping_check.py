@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Checks the promises for a laptop whose only route home is the port that the NAS has mapped on a mock gateway.
 
-The load and the checks are those of away_check.py. A router that restarts forgets its mappings.
+The load and the checks are those of away_check.py. A router that restarts forgets its mappings. While the NAS's
+state directory blocks, it must still forward the reads between the laptop and the desktop.
 """
 
 import argparse
@@ -15,9 +16,9 @@ from away_support import Internet
 from gateway_support import Gateway
 from history import Recorder, run_check
 from network_support import Fixture
-from workload import record_convergence
+from workload import block_disk, record_convergence
 
-FAULTS = ["restart_router", "cut_off_hotel", "kill_device", "freeze_device"]
+FAULTS = ["restart_router", "cut_off_hotel", "kill_device", "freeze_device", "block_forwarding_device"]
 
 
 class Scenario(away_check.Scenario):
@@ -25,7 +26,7 @@ class Scenario(away_check.Scenario):
         self.recorder, self.internet = recorder, Internet(fixture)
         home, hotel = self.internet.home, self.internet.hotel
         self.gateway = Gateway(home)
-        nas = home.start_device("nas")
+        nas = home.start_device("nas", home=fixture.create_file_system("state").mount_point / "home")
         nas.run_cli("remote", "enable")
         self.devices = [nas, home.start_device("desktop", nas), hotel.start_device("laptop", nas)]
         self.create_volumes(fixture)
@@ -34,14 +35,16 @@ class Scenario(away_check.Scenario):
 
     def inject_fault(self, name: str, generator: random.Random) -> None:
         nas = self.devices[0]
-        device = generator.choice([nas, *self.devices]) if name.endswith("_device") else nas
+        device = generator.choice([nas, *self.devices]) if name in ("kill_device", "freeze_device") else nas
         with contextlib.ExitStack() as undo:
             undo.enter_context(self.recorder.record_event(
                 "fault", fault=name, target=device.name if name.endswith("_device") else "router",
-                is_on_only_route=device is nas))
+                is_on_only_route=device is nas and name != "block_forwarding_device"))
             if name == "freeze_device":
                 device.process.send_signal(signal.SIGSTOP)
                 undo.callback(device.process.send_signal, signal.SIGCONT)
+            elif name == "block_forwarding_device":
+                undo.enter_context(block_disk(nas.home.parent))
             elif name == "kill_device":
                 device.kill_process()
                 undo.callback(device.start_process)
