@@ -28,6 +28,7 @@ SLOT_COUNT = 100
 MAX_VERSIONS = 1000
 REQUEST_TIMEOUT_S = 70
 CONVERGENCE_TIMEOUT_S = 60
+FILE_SIZES = itertools.count(2000)
 COMPARED_FIELDS = ("id", "name", "type", "size", "modified", "taken", "revision")
 
 
@@ -171,9 +172,12 @@ class Member:
         self.volume.mkdir(parents=True)
 
     def create_files(self, directory_name: str, file_count: int) -> None:
+        """Only a tenth share a size. Comparing all would keep the device writing for minutes after the load."""
         (self.volume / directory_name).mkdir(parents=True)
         for index in range(file_count):
-            (self.volume / directory_name / f"{index:05}.txt").write_text(f"{directory_name} {index}")
+            with open(self.volume / directory_name / f"{index:05}.txt", "w") as file:
+                file.write(f"{directory_name} {index}")
+                file.truncate(next(FILE_SIZES) if index % 10 else 20)
 
     def list_entries(self, path: str) -> list[dict]:
         return request_json(self.device, "GET", "list", path=path, limit=10_000, annotations="true")["entries"]
