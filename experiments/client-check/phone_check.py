@@ -19,7 +19,7 @@ from checks import COMMON_CHECKS, describe_request, is_refused, is_visible, sele
 from history import Event, Recorder, find_faults, run_check, select_events
 from household import wait_for_convergence, wait_until
 from network_support import Fixture
-from phone_client import NOTE_DIRECTORY, TRIP_DIRECTORY, LimitedPhoneClient, PhoneClient
+from phone_client import BACKLOG_FOLDER, NOTE_DIRECTORY, TRIP_DIRECTORY, LimitedPhoneClient, PhoneClient
 from phone_support import HOST_NAME, find_free_port, send_signal
 from tree_changes import SEARCHES, TreeChanges
 from workload import (
@@ -35,7 +35,7 @@ from workload import (
 PHONE_FAULTS = ["kill_phone", "freeze_phone", "disconnect_phone", "stall_phone", "slow_phone", "interrupt_deltas",
                 "fill_storage", "damage_storage"]
 MEMBER_FAULTS = ["kill_member", "freeze_member", "pause_member", "restore_member", "restore_unsynced_member", "backlog",
-                 "fill_member_disk", "block_member_disk"]
+                 "large_backlog", "fill_member_disk", "block_member_disk"]
 PAIRED_MEMBERS = {"phone1": "nas", "phone2": "nas", "phone3": "desktop"}
 # The page polls the status every 1.5 s, with a timeout of 5 s.
 STATUS_SLACK_S = 10
@@ -69,6 +69,7 @@ class Scenario:
             member.device.call_api("PUT", "lan",
                                    {"listen": f"127.0.0.1:{lan_ports[name]}", "names": [f"{name}.{HOST_NAME}"]})
         self.create_slots(self.members["nas"])
+        nas.call_api("PUT", "folders", {"rule": "device:laptop ext:txt show:copies"}, path=BACKLOG_FOLDER)
         self.tree_changes = TreeChanges(self.members["nas"], list(self.members.values()))
         wait_for_convergence(*devices)
         self.phones = []
@@ -159,11 +160,18 @@ class Scenario:
                 phone.run_script(0, DELETE_VALUE_SCRIPT, generator.random())
 
     def inject_member_fault(self, name: str, generator: random.Random) -> None:
-        member = self.members[generator.choice(list(PAIRED_MEMBERS.values()))]
+        member = self.members["laptop" if name == "large_backlog" else generator.choice(list(PAIRED_MEMBERS.values()))]
         device, duration_s = member.device, generator.uniform(6, 15)
         with self.recorder.record_event("fault", fault=name, target=member.name), contextlib.ExitStack() as undo:
             if name == "backlog":
                 self.members["laptop"].create_files(f"backlog{next(self.backlog_numbers)}", 5000)
+            elif name == "large_backlog":
+                device.call_api("POST", "sync/pause")
+                undo.callback(device.call_api, "POST", "sync/resume")
+                for _ in range(3):
+                    member.create_files(f"backlog{next(self.backlog_numbers)}", 7000)
+                device.rescan_volumes()
+                return
             elif name == "kill_member":
                 device.kill_process()
                 undo.callback(device.start_process)
@@ -247,6 +255,13 @@ def check_availability(events: list[Event]) -> Iterator[str]:
             yield f"{describe_request(request)} has {request['entry_count']} entries"
 
 
+def check_folders(events: list[Event]) -> Iterator[str]:
+    """P3: a rule folder has at least the files that their directories listed just before. None is ever deleted."""
+    for count in select_events(events, "count", error=None):
+        if count["folder_count"] < count["directory_count"]:
+            yield f"{describe_request(count)}: {count['folder_count']} of {count['directory_count']} files"
+
+
 def check_scopes(events: list[Event]) -> Iterator[str]:
     """Offline, a limited phone lists and finds exactly what its member gives it."""
     for final in select_events(events, "limited_final"):
@@ -280,4 +295,4 @@ def check_claims(events: list[Event]) -> Iterator[str]:
 
 if __name__ == "__main__":
     run_check(__doc__, run_scenario, PHONE_FAULTS + MEMBER_FAULTS,
-              [*COMMON_CHECKS, check_notes, check_availability, check_scopes, check_claims])
+              [*COMMON_CHECKS, check_notes, check_availability, check_folders, check_scopes, check_claims])

@@ -46,6 +46,14 @@ const stateBefore = getText("#sync-state");
 const { entries } = await getJson("list", { path: arguments[0], limit: 10000, annotations: true });
 return { entries, isUpToDate: [stateBefore, getText("#sync-state")].every((state) => state === "Up to date") };
 """
+BACKLOG_FOLDER = "/Backlogs"
+COUNT_SCRIPT = """
+const countEntries = async (path) => (await getJson("list", { path, limit: 1 })).total_count;
+let directoryCount = 0;
+for (const { name, type } of (await getJson("list", { path: "/Devices/laptop/disk" })).entries)
+  if (type === "directory") directoryCount += await countEntries(`/Devices/laptop/disk/${name}`);
+return { directory_count: directoryCount, folder_count: await countEntries(arguments[0]) };
+"""
 # A page writes its indexes only while it is idle, and some only for large trees.
 INDEX_SCRIPT = """
 const result = modules["offline/index-writer.js"].writeIndexes(256).catch(() => null);
@@ -135,7 +143,8 @@ class PhoneClient:
 
     def run_step(self, generator: random.Random) -> None:
         if not self.is_killed:
-            action = generator.choice([self.write_step] * 3 + [self.list_steps] * 4 + [self.write_note, self.read_file])
+            action = generator.choice(
+                [self.write_step] * 3 + [self.list_steps] * 4 + [self.write_note, self.read_file, self.count_backlog])
             with self.tab_lock, contextlib.suppress(RequestFailure):
                 action(generator.randrange(2), generator)
                 if generator.random() < 0.2:
@@ -163,6 +172,10 @@ class PhoneClient:
             result = self.run_script(tab_index, LIST_SCRIPT, SLOT_DIRECTORY)
             event.update(steps=extract_steps(result["entries"]), is_up_to_date=result["isUpToDate"],
                          entry_count=len(result["entries"]))
+
+    def count_backlog(self, tab_index: int, _: object) -> None:
+        with record_request(self.recorder, "count", client=self.name) as event:
+            event.update(self.run_script(tab_index, COUNT_SCRIPT, BACKLOG_FOLDER))
 
     def write_note(self, tab_index: int, generator: random.Random) -> None:
         path = f"{NOTE_DIRECTORY}/{generator.choice([self.name, 'shared'])}"
