@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ public final class Compactor {
   private final LoadSignal load;
   private final Environment environment;
   private final UnaryOperator<VersionVector> heldByAll;
+  private final BooleanSupplier hasPeers;
 
   private volatile boolean isCheckpointRequested;
   private boolean isRunning;
@@ -78,8 +80,13 @@ public final class Compactor {
   /** The compaction that is running or suspended. A running job owns this field. */
   private @Nullable IndexCompaction compaction;
 
-  /** {@code heldByAll} returns the part of a full vector that no peer needs from the log. */
-  public Compactor(Replica replica, UnaryOperator<VersionVector> heldByAll) {
+  /**
+   * {@code heldByAll} returns the part of a full vector that no peer needs from the log. {@code
+   * hasPeers} must be thread-safe.
+   */
+  public Compactor(
+      Replica replica, UnaryOperator<VersionVector> heldByAll, BooleanSupplier hasPeers) {
+    this.hasPeers = hasPeers;
     this.replica = replica;
     this.load = replica.environment.scheduler().getLoad();
     this.environment = replica.environment;
@@ -339,7 +346,9 @@ public final class Compactor {
   }
 
   private void trimAndReclaim(VersionVector trimmable) {
-    if (replica.storage.trimLog(trimmable, load.hasBacklog())
+    // Every peer needs the log of a device that is away, and none could relay a state transfer.
+    long maxLogBytes = environment.limits().maxLogBytes() * (hasPeers.getAsBoolean() ? 1 : 2);
+    if (replica.storage.trimLog(trimmable, load.hasBacklog(), maxLogBytes)
         > environment.limits().minCheckpointLogBytes() / 2) {
       replica.storage.store.reclaimSpace();
     }

@@ -219,7 +219,12 @@ public final class ReplicaStorage {
    *     to continue with a state transfer
    * @return the number of bytes deleted
    */
-  public synchronized long trimLog(VersionVector heldByAll, boolean isLogInUse) {
+  public long trimLog(VersionVector heldByAll, boolean isLogInUse) {
+    return trimLog(heldByAll, isLogInUse, environment.limits().maxLogBytes());
+  }
+
+  /** As the other overload, with the cap {@code maxLogBytes}. */
+  synchronized long trimLog(VersionVector heldByAll, boolean isLogInUse, long maxLogBytes) {
     Manifest checkpoint = checkpoints.findWholeCheckpoint(VersionVector.EMPTY);
     List<Mutation> confirmed = new ArrayList<>();
     List<Mutation> unconfirmed = new ArrayList<>();
@@ -240,7 +245,7 @@ public final class ReplicaStorage {
     Limits limits = environment.limits();
     long checkpointBytes = checkpoint == null ? 0 : checkpoint.getByteCount();
     long maxBytes =
-        Math.min(limits.maxLogBytes(), Math.max(limits.minCheckpointLogBytes(), checkpointBytes));
+        Math.min(maxLogBytes, Math.max(limits.minCheckpointLogBytes(), checkpointBytes));
     if (byteCounts[1] > (isLogInUse ? 2 : 1) * maxBytes
         || unconfirmedStreams.size() > limits.maxLogStreams()) {
       confirmed.addAll(unconfirmed);

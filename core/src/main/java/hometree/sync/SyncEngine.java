@@ -104,7 +104,11 @@ public final class SyncEngine {
     skewRelay = new SkewRelay(replica, sessions);
     recovery = new Recovery(replica);
     load = replica.environment.scheduler().getLoad();
-    compactor = new Compactor(replica, vector -> confirmations.computeTrimmable(vector, sessions));
+    compactor =
+        new Compactor(
+            replica,
+            vector -> confirmations.computeTrimmable(vector, sessions),
+            () -> !sessions.isEmpty());
     forwarder = new Forwarder(replica, sessions);
     uploader = new Uploader(replica, sessions, compactor, forwarder);
     transfer = new StateTransfer(replica, sessions);

@@ -219,7 +219,7 @@ class IndexDamageTest {
     device.isRunning = false;
     network.runFor(2000);
     device.replica.recordRead();
-    new Compactor(device.replica, vector -> vector)
+    new Compactor(device.replica, vector -> vector, () -> true)
         .tick(device.replica.environment.getMonotonicMillis());
     device.pages.clear();
     device
