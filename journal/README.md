@@ -138,6 +138,7 @@ Each file records one design decision: the problem, every option with its number
 - [The simulator, and what it found](simulator.md)
 - [Timing a reconnection as it happens at home](home-benchmark.md)
 - [Forwarding a backlog before it is applied](forwarding.md)
+- [Pages during a backlog](pages-during-a-backlog.md)
 - [Where the time of a reconnection goes](where-the-time-goes.md)
 - [Timing the clients](client-timings.md)
 

@@ -109,6 +109,7 @@ public final class Replica {
 
   final IndexScrubber scrubber;
   private final CommitPacer commitPacer;
+  private final ReaderPacer readerPacer;
   private final ClockSkews clockSkews = new ClockSkews();
   private final ReceivePipeline pipeline;
   private boolean isPacedCommitPending;
@@ -153,6 +154,7 @@ public final class Replica {
     this.environment = environment;
     scrubber = new IndexScrubber(environment);
     commitPacer = new CommitPacer(environment.monotonicNanos());
+    readerPacer = new ReaderPacer(environment.monotonicNanos());
     memoryReleaser = new IdleMemoryReleaser(environment);
     memoryReleaser.scheduleRelease();
     storage = new ReplicaStorage(store, environment);
@@ -357,14 +359,21 @@ public final class Replica {
     return commitPacer;
   }
 
+  public ReaderPacer getReaderPacer() {
+    return readerPacer;
+  }
+
   public ClockSkews getClockSkews() {
     return clockSkews;
   }
 
-  /** A few edits wait for the pacer or the next local commit; a backlog does not. */
+  /** A few edits wait for a scan's pacer, and a backlog for the readers', or for a local commit. */
   private void commitReceivedBatches() {
-    long delayNanos = commitPacer.getDelayNanos();
-    if (delayNanos == 0 || receivedBatches.getByteCount() > MAX_PACED_BYTES) {
+    long delayNanos =
+        receivedBatches.getByteCount() > MAX_PACED_BYTES
+            ? readerPacer.getDelayNanos()
+            : commitPacer.getDelayNanos();
+    if (delayNanos == 0) {
       scheduleCommit();
     } else if (!isPacedCommitPending) {
       isPacedCommitPending = true;
@@ -520,7 +529,7 @@ public final class Replica {
         ReadEpochs.startEpoch();
       }
       commitRequests(requests);
-      hasCommitBacklog = isCommitScheduled.get();
+      hasCommitBacklog = isCommitScheduled.get() || readerPacer.getDelayNanos() > 0;
     } catch (UnusableIndexException e) {
       while (!writeRequests.isEmpty()) {
         requests.add(writeRequests.remove());
@@ -550,7 +559,8 @@ public final class Replica {
     }
     List<Batch> local = List.copyOf(batches.keySet());
     local.forEach(batch -> mutations.add(ChangeLog.createInsertion(batch)));
-    long maxReceivedChanges = Math.max(maxChanges, commitPacer.getChangesPerWrite());
+    long maxReceivedChanges =
+        Math.max(readerPacer.limitChanges(maxChanges), commitPacer.getChangesPerWrite());
     ReceivePipeline.Received received = pipeline.takeBatches(index, snapshot, maxReceivedChanges);
     batches.putAll(received.rows());
     mutations.addAll(received.insertions());
@@ -579,7 +589,10 @@ public final class Replica {
       publish(byIsLocal.getOrDefault(true, List.of()), byIsLocal.getOrDefault(false, List.of()));
     }
     completions.forEach(Runnable::run);
-    if (!writeRequests.isEmpty() || (!batches.isEmpty() && !receivedBatches.isEmpty())) {
+    boolean hasMoreBatches = !batches.isEmpty() && !receivedBatches.isEmpty();
+    if (writeRequests.isEmpty() && hasMoreBatches && readerPacer.getDelayNanos() > 0) {
+      commitReceivedBatches();
+    } else if (!writeRequests.isEmpty() || hasMoreBatches) {
       scheduleCommit();
     }
   }

@@ -121,6 +121,9 @@ public final class TestNetwork {
     private final Queue<Runnable> delayedApplyTasks = new ArrayDeque<>();
     private long applyFreeAtNanos;
 
+    /** Its timers fire only if a test runs them. */
+    public final ManualTaskRunner taskRunner = new ManualTaskRunner(() -> nowNanos, tasks::add);
+
     public long sentBytes;
     int sentFrameCount;
     public long clockOffsetMillis;
@@ -134,7 +137,7 @@ public final class TestNetwork {
               () -> nowNanos / 1_000_000 + clockOffsetMillis,
               random.split(),
               task -> tasks.add(applyNanosPerChange == 0 ? task : () -> delayApplyTask(task)),
-              new Scheduler(new ManualTaskRunner(() -> nowNanos, tasks::add), Integer.MAX_VALUE),
+              new Scheduler(taskRunner, Integer.MAX_VALUE),
               allocator,
               limits);
       replica = Replica.open(store, new DeviceId(0, number), environment);

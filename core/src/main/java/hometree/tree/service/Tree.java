@@ -14,6 +14,7 @@ import hometree.tree.copies.CopyGroups;
 import hometree.tree.edit.LegacyFolderEdits;
 import hometree.tree.edit.ReplicaEditor;
 import hometree.tree.identity.Anchor;
+import hometree.tree.listing.TreeState;
 import hometree.tree.page.CursorStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -53,7 +54,7 @@ public final class Tree implements AutoCloseable {
   /** As {@link #Tree(Replica)}; {@code clock} expires cursors. */
   public Tree(Replica replica, InstantSource clock) {
     this(replica, Runnable::run, clock);
-    closeJobs();
+    close();
   }
 
   private Tree(Replica replica, Executor workers, InstantSource clock) {
@@ -79,6 +80,7 @@ public final class Tree implements AutoCloseable {
         snapshot -> {
           maintenanceJob.signalAfter(MAINTENANCE_DELAY);
           if (index.needsPromptPreparation(snapshot)) {
+            replica.getReaderPacer().recordRequest(snapshot);
             preparationJob.signal();
           }
         };
@@ -112,7 +114,9 @@ public final class Tree implements AutoCloseable {
 
   /** Derives what every rule needs from the newest snapshot, on the calling thread. */
   public void prepareView() {
-    index.getState().prepareListings(List.of());
+    TreeState state = index.getState();
+    state.prepareListings(List.of());
+    replica.getReaderPacer().recordPreparation(state.snapshot);
   }
 
   /** Does the background work of {@link #start} on the calling thread. */
@@ -157,10 +161,6 @@ public final class Tree implements AutoCloseable {
   @Override
   public void close() {
     replica.removeListener(listener);
-    closeJobs();
-  }
-
-  private void closeJobs() {
     maintenanceJob.close();
     preparationJob.close();
     usageJob.close();
