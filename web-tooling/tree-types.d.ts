@@ -63,6 +63,11 @@ interface TreeStore {
   readValue(key: string): Promise<StoredValue | undefined>;
   /** As `readValue`, for an index, which need not be stored. */
   findIndex(key: string): Promise<StoredValue | undefined>;
+  hasIndex(key: string): Promise<boolean>;
+  /** As `findIndex`, for a page or a value of the name index, which are in no pack. */
+  findRecord(key: IDBValidKey): Promise<StoredValue | undefined>;
+  /** Deletes the records whose compound keys start with `prefix`. */
+  deleteRecords(prefix: string): Promise<void>;
   /** Stores both atomically. Must copy `inventory` before it returns. */
   writeValues(values: Map<string, StoredValue>, inventory: Inventory): Promise<void>;
   /** Makes the next sync fetch the part of `key` again. */
@@ -83,6 +88,29 @@ interface StoredRow {
   modified: number;
   /** In seconds of local time. */
   taken: number;
+}
+
+type ColumnsName = "numbers" | "names";
+/** See `slicePage`. */
+type PageColumns = Uint8Array[];
+type NumberName = "size" | "modified" | "taken";
+/** See key-runs.js. */
+type KeyName = NumberName | "name0" | "kind";
+type KeyRuns = { words: Float64Array; ends: Uint16Array; count: number };
+/** See row-masks.js. */
+type Mask = Int32Array<ArrayBuffer>;
+/** A row of a segment, and the hash of its name. */
+type NameMatch = { index: number; hash: number };
+
+interface NameIndexHeader {
+  /** Tells the partitions of this index from those of an earlier or later one. */
+  generation: number;
+  segmentIds: string[];
+  rowCounts: number[];
+  /** Of those that are stored. */
+  partitionCount: number;
+  /** The rows whose stem another row has too. */
+  sharedSlots: Mask;
 }
 
 type ListedRow = StoredRow & { row: number };

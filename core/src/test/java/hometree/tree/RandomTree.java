@@ -57,6 +57,26 @@ public final class RandomTree {
     }
   }
 
+  /**
+   * As {@link #addFiles}, with sizes around 4 GiB, times around the midnights that follow {@code
+   * startMillis}, and a few display names.
+   */
+  public void addBoundaryFiles(int count, long startMillis) {
+    Id parent = listEntities(RecordType.DIRECTORY).getFirst();
+    for (int number = 0; number < count; number++) {
+      long size = (1L << 32) + random.nextLong(-3, 3) * (1L << random.nextInt(31));
+      long millis =
+          startMillis
+              + random.nextInt(70) * 86_400_000L
+              + random.nextLong(-2, 2) * (1L << random.nextInt(25));
+      Id id = household.log.create(0, createFile(parent, createName(), size, millis));
+      bulkFiles.add(id);
+      if (number % 200 == 0) {
+        household.log.put(1, new RecordKey(id, Fields.DISPLAY_NAME), Body.ofText(createName()));
+      }
+    }
+  }
+
   /** Replaces, deletes or annotates files of {@link #addFiles}. */
   public void changeFiles(int count) {
     List<Id> directories = listEntities(RecordType.DIRECTORY);
@@ -120,16 +140,19 @@ public final class RandomTree {
   }
 
   private Body createFile(Id parent) {
-    String name =
-        NAME_FORMATS.get(random.nextInt(NAME_FORMATS.size())).formatted(random.nextInt(1500));
-    return new Body(
-        RecordType.FILE,
-        false,
+    return createFile(
         parent,
-        name.getBytes(UTF_8),
+        createName(),
         random.nextInt(20),
-        random.nextLong(-5, 5) * 20_000_000_000L + random.nextInt(300),
-        Body.NO_DATE,
-        Id.NONE);
+        random.nextLong(-5, 5) * 20_000_000_000L + random.nextInt(300));
+  }
+
+  private static Body createFile(Id parent, String name, long size, long millis) {
+    return new Body(
+        RecordType.FILE, false, parent, name.getBytes(UTF_8), size, millis, Body.NO_DATE, Id.NONE);
+  }
+
+  private String createName() {
+    return NAME_FORMATS.get(random.nextInt(NAME_FORMATS.size())).formatted(random.nextInt(1500));
   }
 }

@@ -1,6 +1,7 @@
 // The groups of equal files in a stored snapshot; see the device's `DerivedValues.formatCopyGroup`.
 /** @import { StoredTree } from "./stored-tree.js" */
 import { splitId } from "./name-suffix.js";
+import { hasBit, setBit } from "./row-masks.js";
 
 /** @type {WeakMap<StoredTree, CopyGroups>} */
 const groupsByTree = new WeakMap();
@@ -29,22 +30,22 @@ export class CopyGroups {
 
   /**
    * Adds the copies of the rows of `mask` to it.
-   * @param {Uint8Array} mask
+   * @param {Mask} mask
    */
   addCopies(mask) {
     for (const rows of this.#rowsById.values()) {
-      if (rows.some((row) => mask[row])) rows.forEach((row) => (mask[row] = 1));
+      if (rows.some((row) => hasBit(mask, row))) rows.forEach((row) => setBit(mask, row));
     }
   }
 
   /**
    * Removes each row of `mask` to which another of them is preferred.
-   * @param {Uint8Array} mask
+   * @param {Mask} mask
    */
   retainPreferred(mask) {
     for (const rows of this.#rowsById.values()) {
-      const preferred = rows.find((row) => mask[row]);
-      rows.forEach((row) => (mask[row] = Number(row === preferred)));
+      const preferred = rows.find((row) => hasBit(mask, row));
+      rows.forEach((row) => setBit(mask, row, row === preferred));
     }
   }
 

@@ -2,6 +2,8 @@
 // `LivePhotos` do. Names are compared by a hash of 53 bits.
 /** @import { StoredTree } from "./stored-tree.js" */
 import { foldCase } from "../core/paths.js";
+import { PHOTO_EXTENSIONS, VIDEO_EXTENSIONS } from "./name-keys.js";
+import { forEachNamedRow } from "./name-lookup.js";
 import {
   appendSuffix,
   computeStreamDigits,
@@ -12,10 +14,7 @@ import {
   requiresSuffix,
 } from "./name-suffix.js";
 import { createRowSet, hasRow } from "./sorted-arrays.js";
-import { createHashFilter } from "./stored-block.js";
 
-const PHOTO_EXTENSIONS = [".heic", ".heif", ".jpg", ".jpeg"];
-const VIDEO_EXTENSIONS = [".mov", ".mp4"];
 const PAIRABLE_EXTENSIONS = [...PHOTO_EXTENSIONS, ...VIDEO_EXTENSIONS];
 
 /** @typedef {{row: number, id: string, clashes: boolean, directories: string[]}} PairMember */
@@ -42,7 +41,7 @@ export class ListingNames {
   /** @param {ListedRow[]} members */
   async getUniqueNames(members) {
     const names = members.map((member) => this.#getBaseName(member));
-    const { getRows, pairsByRow } = await this.#lookUpNames(names);
+    const { getRows, pairsByRow } = await this.#lookUpNames(names, members);
     return members.map(({ row, id }, index) => {
       const name = names[index] ?? "";
       const pair = pairsByRow.get(row);
@@ -102,14 +101,15 @@ export class ListingNames {
   /**
    * Finds the members that have one of `names`, and the Live Photos that have one of their stems.
    * @param {string[]} names
+   * @param {ListedRow[]} [members] that have some of them
    */
-  async #lookUpNames(names) {
+  async #lookUpNames(names, members = []) {
     const pairable = (this.hasPairs ? names.map(splitName) : []).filter(({ extension }) =>
       PAIRABLE_EXTENSIONS.includes(extension),
     );
     const stems = [...new Set(pairable.map(({ stem }) => stem))];
     const variants = stems.flatMap((stem) => PAIRABLE_EXTENSIONS.map((each) => stem + each));
-    const getRows = await this.#findRows([...names, ...variants]);
+    const getRows = await this.#findRows([...names, ...variants], members);
     /** @type {Map<number, LivePhoto>} */
     const pairsByRow = new Map();
     const addPairs = async (/** @type {string} */ stem) => {
@@ -147,24 +147,29 @@ export class ListingNames {
   }
 
   /**
-   * Scans the listing once. Resolves to a function that returns the rows with one of `names`.
+   * Resolves to a function that returns the rows with one of `names`.
    * @param {string[]} names
+   * @param {ListedRow[]} [members] that have some of them
    */
-  async #findRows(names) {
+  async #findRows(names, members = []) {
     const [tree, rows] = [this.#tree, this.#rows];
     const hashName = (/** @type {string} */ name) => tree.nameKeys.loadText(name).computeHash();
     const hashesByName = new Map(names.map((name) => [name, hashName(name)]));
     /** @type {Map<number | undefined, number[]>} */
     const rowsByHash = new Map();
     for (const hash of hashesByName.values()) rowsByHash.set(hash, []);
-    const filter = createHashFilter([...hashesByName.values()]);
-    await tree.mapBlocks(
-      (block, { firstRow }) =>
-        block.forEachHashMatch(filter, (rank, hash) => {
-          const [row, matches] = [firstRow + rank, rowsByHash.get(hash)];
-          if (matches && hasRow(rows, row) && !this.#displayNames.has(row)) matches.push(row);
-        }),
-      names.length > 0 ? rows : rows.subarray(0, 0),
+    const knownRows = members.map(({ row, name }) => ({
+      row,
+      hash: hashesByName.get(name) ?? hashName(name),
+    }));
+    await forEachNamedRow(
+      tree,
+      rows,
+      [...new Set(hashesByName.values())],
+      knownRows,
+      (row, hash) => {
+        if (!this.#displayNames.has(row)) rowsByHash.get(hash)?.push(row);
+      },
     );
     for (const [row, { name }] of this.#displayNames) rowsByHash.get(hashName(name))?.push(row);
     return (/** @type {string} */ name) => rowsByHash.get(hashesByName.get(name)) ?? [];

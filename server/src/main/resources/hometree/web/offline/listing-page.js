@@ -6,7 +6,10 @@ import { RowOrder } from "./row-order.js";
 import { hasRow, partitionRows } from "./sorted-arrays.js";
 
 const DEFAULT_LIMIT = 200;
-const SORT_KEYS = ["name", "modified", "taken", "size"];
+const SORT_KEYS = /** @type {const} */ (["name", "modified", "taken", "size"]);
+
+/** @type {WeakMap<Uint32Array, [Uint32Array, Uint32Array]>} */
+const sectionsByRows = new WeakMap();
 
 /**
  * @param {TreeView} view
@@ -22,9 +25,7 @@ export async function readListingPage(view, parent, contents, query) {
   const order = new RowOrder(tree, sort, displayNames);
   const subfolders = isDescending ? contents.subfolders.toReversed() : contents.subfolders;
   // Each section is ordered, and reversed, by itself.
-  const sections = query.directories_first
-    ? partitionRows(rows, await tree.listMembers("directories", rows))
-    : [rows];
+  const sections = query.directories_first ? await separateDirectories(tree, rows) : [rows];
 
   /** @param {string} id */
   async function findIndex(id) {
@@ -71,9 +72,23 @@ export async function readListingPage(view, parent, contents, query) {
       ? view.locateMembers(parent, contents, members)
       : Promise.all(members.map(locateResult)))),
   );
-  const counts = query.months ? await countMonths(tree, rows) : undefined;
+  const counts = query.months
+    ? await countMonths(tree, (await separateDirectories(tree, rows))[1])
+    : undefined;
   const months = isDescending ? counts?.toReversed() : counts;
   return { locations, offset, totalCount: sectionStart, months };
+}
+
+/**
+ * Resolves to the directories among `rows`, and the rest.
+ * @param {TreeView["tree"]} tree
+ * @param {Uint32Array} rows
+ */
+async function separateDirectories(tree, rows) {
+  const sections =
+    sectionsByRows.get(rows) ?? partitionRows(rows, await tree.listMembers("directories", rows));
+  sectionsByRows.set(rows, sections);
+  return sections;
 }
 
 /**

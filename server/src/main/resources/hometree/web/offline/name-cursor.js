@@ -12,8 +12,9 @@ export class NameCursor {
 
   /** @param {Uint8Array[]} columns */
   constructor(columns) {
-    this.columns = columns.map((bytes) => new ByteReader(bytes));
-    const readers = /** @type {[ByteReader, ByteReader, ByteReader, ByteReader]} */ (this.columns);
+    const readers = /** @type {[ByteReader, ByteReader, ByteReader, ByteReader]} */ (
+      columns.map((bytes) => new ByteReader(bytes))
+    );
     this.prefixLengths = readers[0];
     this.suffixLengths = readers[1];
     this.middleLengths = readers[2];
@@ -21,9 +22,9 @@ export class NameCursor {
   }
 
   readNext() {
-    const middleStart = this.prefixLengths.readVarint();
-    const middleEnd = middleStart + this.middleLengths.readVarint();
-    const length = middleEnd + this.suffixLengths.readVarint();
+    const middleStart = readLength(this.prefixLengths);
+    const middleEnd = middleStart + readLength(this.middleLengths);
+    const length = middleEnd + readLength(this.suffixLengths);
     if (length >= this.bytes.length) this.#growBuffer(length);
     const { bytes, middles } = this;
     const shift = this.length - length;
@@ -72,4 +73,15 @@ export class NameCursor {
     this.bytes = new Uint8Array(this.words.buffer);
     this.bytes.set(previous);
   }
+}
+
+/**
+ * As `readVarint`. Its own small result keeps the loops over a name in integer arithmetic.
+ * @param {ByteReader} reader
+ */
+function readLength(reader) {
+  const byte = reader.bytes[reader.offset] ?? 0x80;
+  if (byte >= 0x80) return reader.readVarint() | 0;
+  reader.offset++;
+  return byte;
 }

@@ -5,6 +5,20 @@
 import { foldCase } from "../core/paths.js";
 import { memoizeResult } from "./memoize.js";
 
+/** A photo and a video with one stem may be a Live Photo. */
+export const PHOTO_EXTENSIONS = [".heic", ".heif", ".jpg", ".jpeg"];
+export const VIDEO_EXTENSIONS = [".mov", ".mp4"];
+/** A name's hash is this times the hash of its stem, plus the code of its extension. */
+export const EXTENSION_CODE_COUNT = 8;
+/** By the bytes after the dot. A name with any other extension is all stem, and has the code 0. */
+const EXTENSION_CODES = new Map(
+  [...PHOTO_EXTENSIONS, ...VIDEO_EXTENSIONS].map((extension, index) => [
+    [...extension.slice(1)].reduce((word, character) => (word << 8) | character.charCodeAt(0), 0),
+    index + 1,
+  ]),
+);
+const MAX_EXTENSION_BYTES = 4;
+const DOT = 0x2e;
 /** A number holds this many bytes of a key exactly. */
 const WORD_BYTES = 6;
 const [ZERO, NINE] = [0x30, 0x39];
@@ -59,6 +73,7 @@ export class NameKeys {
 
   /** @param {string} name */
   loadText(name) {
+    if (!/[^ -&(-~]/.test(name)) return this.#loadAscii(name.toLowerCase());
     const folded = foldCase(name);
     const simplified = this.#simplifyText(folded);
     const bytes = encoder.encode(folded);
@@ -69,6 +84,17 @@ export class NameKeys {
     this.searchForm = this.#folded;
     if (simplified !== folded)
       this.searchLength = (this.searchForm = encoder.encode(simplified)).length;
+    return this;
+  }
+
+  /** @param {string} folded equal to its search form */
+  #loadAscii(folded) {
+    const { length } = folded;
+    this.#reserveBytes(length);
+    this.#foldedWords[length >> 2] = 0;
+    for (let index = 0; index < length; index++) this.#folded[index] = folded.charCodeAt(index);
+    this.searchForm = this.#folded;
+    this.#foldedLength = this.searchLength = length;
     return this;
   }
 
@@ -104,16 +130,31 @@ export class NameKeys {
 
   /** Returns 53 bits that are equal for names that clash. */
   computeHash() {
+    const bytes = this.#folded;
     const words = this.#foldedWords;
-    let low = this.#foldedLength;
+    const length = this.#foldedLength;
+    let extension = 0;
+    let dot = length - 1;
+    for (
+      let shift = 0;
+      dot > 0 && bytes[dot] !== DOT && shift < 8 * MAX_EXTENSION_BYTES;
+      shift += 8
+    )
+      extension |= (bytes[dot--] ?? 0) << shift;
+    // A zero byte would make a longer extension equal to a shorter one.
+    const code =
+      (bytes[dot] === DOT && bytes[dot + 1] !== 0 && EXTENSION_CODES.get(extension)) || 0;
+    const stemLength = code > 0 ? dot : length;
+    let low = stemLength;
     let high = 2;
-    for (let index = 0, count = (this.#foldedLength + 3) >> 2; index < count; index++) {
-      low = Math.imul(low ^ (words[index] ?? 0), 0x9e3779b1);
+    for (let offset = 0; offset < stemLength; offset += 4) {
+      const mask = stemLength - offset >= 4 ? -1 : (1 << (8 * (stemLength - offset))) - 1;
+      low = Math.imul(low ^ ((words[offset >> 2] ?? 0) & mask), 0x9e3779b1);
       low ^= low >>> 15;
       high = Math.imul(high ^ low, 0x85ebca6b);
       high ^= high >>> 13;
     }
-    return (high >>> 11) * 2 ** 32 + (low >>> 0);
+    return ((high >>> 14) * 2 ** 32 + (low >>> 0)) * EXTENSION_CODE_COUNT + code;
   }
 
   /**

@@ -1,20 +1,22 @@
 // A segment's value `parents`: the runs of rows that have the same parent, and their order by parent.
 /** @import { RowCursor } from "./row-cursor.js" */
+import { BLOCK_LENGTH } from "./block-values.js";
 import { decodeText } from "./byte-reader.js";
-import { PAGE_ROWS, borrowKeys } from "./row-cursor.js";
+import { PAGE_ROWS } from "./row-cursor.js";
 import { findFirstIndex } from "./sorted-arrays.js";
 import { viewSection } from "./stored-value.js";
 
 /** A packed ID is the index of its stream times this, plus its sequence number. */
 const STREAM_FACTOR = 2 ** 32;
+const allParents = new Float64Array(BLOCK_LENGTH);
 
 /**
- * Returns the sections of the value `parents`.
+ * Returns the sections of the value `parents`, which are valid until the next call.
  * @param {RowCursor} cursor at the first row
  * @param {number} rowCount
  */
 export function buildParentRuns({ streams, parent }, rowCount) {
-  const [allParents, starts] = [borrowKeys(rowCount), new Uint32Array(rowCount + 1)];
+  const starts = new Uint32Array(rowCount + 1);
   let runCount = 0;
   for (let index = 0, previous = -1; index < rowCount; index++) {
     if (index % PAGE_ROWS === 0) parent.previousSequence = 0;

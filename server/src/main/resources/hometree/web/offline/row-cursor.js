@@ -1,19 +1,26 @@
 // Decodes the numeric columns that the device's `SegmentEncoder` writes, one row at a time.
 import { ByteReader } from "./byte-reader.js";
+import { countBelow } from "./sorted-arrays.js";
 
 /** The first row of a page depends on no other. */
 export const PAGE_ROWS = 512;
 export const NUMBER_COLUMN_COUNT = 13;
 
-let keyBuffer = new Float64Array(0);
+/** @param {number} rowCount */
+export function countPages(rowCount) {
+  return Math.ceil(rowCount / PAGE_ROWS);
+}
 
 /**
- * Returns an array that the next call reuses.
- * @param {number} length
+ * Returns whether `rows` lie in about `maxCount` pages or fewer.
+ * @param {Uint32Array} rows ascending
+ * @param {number} maxCount
  */
-export function borrowKeys(length) {
-  if (keyBuffer.length < length) keyBuffer = new Float64Array(length);
-  return keyBuffer.subarray(0, length);
+export function hasFewPages(rows, maxCount) {
+  let count = 0;
+  for (let index = 0; index < rows.length && count <= maxCount; count++)
+    index = countBelow(rows, (rows[index] ?? 0) + PAGE_ROWS);
+  return count <= maxCount;
 }
 
 /** The current value of one column of IDs. */
@@ -59,9 +66,8 @@ export class RowCursor {
   constructor(streams, kinds, columns) {
     this.streams = streams;
     this.kinds = kinds;
-    this.columns = columns.map((bytes) => new ByteReader(bytes));
-    const remaining = [...this.columns];
-    const takeColumn = () => /** @type {ByteReader} */ (remaining.shift());
+    let index = 0;
+    const takeColumn = () => new ByteReader(/** @type {Uint8Array} */ (columns[index++]));
     this.id = new IdCursor(takeColumn(), takeColumn());
     this.parent = new IdCursor(takeColumn(), takeColumn());
     this.revision = new IdCursor(takeColumn(), takeColumn(), this.id);
@@ -73,12 +79,6 @@ export class RowCursor {
       millis: takeColumn(),
       takenOffset: takeColumn(),
     };
-  }
-
-  startPage() {
-    for (const column of [this.id, this.parent, this.revision, this.contentVersion])
-      column.previousSequence = 0;
-    this.seconds = this.takenOffset = 0;
   }
 
   readNext() {
@@ -106,30 +106,14 @@ export class RowCursor {
       name: "",
       kind: this.kinds[this.kindIndex] ?? "",
       size: this.size,
-      modified: this.seconds * 1000 + this.millis,
-      taken: this.seconds + this.takenOffset,
+      modified: this.getNumber("modified"),
+      taken: this.getNumber("taken"),
     };
   }
 
-  /**
-   * Reads one key of all rows, from the first on. The result is valid until the next call.
-   * @param {string} name `size`, `modified`, `taken`, or `kind` for an index into `kinds`
-   * @param {number} rowCount
-   */
-  readKeys(name, rowCount) {
-    const keys = borrowKeys(rowCount);
-    const { kind, size, seconds, millis, takenOffset } = this.#readers;
-    if (name === "size" || name === "kind") {
-      const column = name === "size" ? size : kind;
-      for (let index = 0; index < rowCount; index++) keys[index] = column.readVarint();
-      return keys;
-    }
-    const isTaken = name === "taken";
-    for (let index = 0, sum = 0; index < rowCount; index++) {
-      if (index % PAGE_ROWS === 0) sum = 0;
-      sum += seconds.readSignedVarint() + (isTaken ? takenOffset.readSignedVarint() : 0);
-      keys[index] = isTaken ? sum : sum * 1000 + millis.readVarint();
-    }
-    return keys;
+  /** @param {NumberName} name */
+  getNumber(name) {
+    if (name === "size") return this.size;
+    return name === "taken" ? this.seconds + this.takenOffset : this.seconds * 1000 + this.millis;
   }
 }

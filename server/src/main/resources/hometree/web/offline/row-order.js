@@ -1,30 +1,40 @@
 // Selects one page of a listing in the device's order, without sorting the listing. A row's key is a
 // sequence of numbers, its words; each further word is read only for the rows that tie at a page's end.
 /** @import { StoredTree } from "./stored-tree.js" */
+import { readIndexWords, readNumbers, selectIndexRange } from "./key-scans.js";
+import { MAX_SIZE_WORD } from "./key-runs.js";
 import { padId, splitId } from "./name-suffix.js";
-import { countBelow, createRowSet } from "./sorted-arrays.js";
+import { hasFewPages } from "./row-cursor.js";
+import { changeMembers, countBelow, createRowSet, hasRow } from "./sorted-arrays.js";
 
 /** Reading this many further rows costs less than another pass. */
 const MAX_SURPLUS_ROWS = 32;
-const SAMPLE_COUNT = 2048;
-/** About four standard deviations of the rank of a sample. */
-const SAMPLE_MARGIN = 96;
+/** This many pages cost as much as an index of all segments. */
+const MAX_UNINDEXED_PAGES = 400;
+/** More rows than this are first narrowed by a sample, so that no array has all their words. */
+const MAX_SORTED_WORDS = 4096;
+const SAMPLE_COUNT = 1024;
+/** The word of a segment's index; see key-runs.js. For names it equals that of level 0. */
+const INDEX_LEVEL = -3;
 /** The levels of the two words of an ID, which follow those of the value. */
 const [HIGH_ID_LEVEL, LOW_ID_LEVEL] = [-2, -1];
 
 export class RowOrder {
   #tree;
   #sort;
+  /** @type {KeyName} */
+  #indexName;
   #displayNames;
 
   /**
    * @param {StoredTree} tree
-   * @param {string} sort `name`, `size`, `modified` or `taken`
+   * @param {"name" | NumberName} sort
    * @param {Map<number, DisplayName>} displayNames by row
    */
   constructor(tree, sort, displayNames) {
     this.#tree = tree;
     this.#sort = sort;
+    this.#indexName = sort === "name" ? "name0" : sort;
     this.#displayNames = sort === "name" ? displayNames : new Map();
   }
 
@@ -37,7 +47,8 @@ export class RowOrder {
   async readRange(rows, start, end) {
     if (start >= end) return [];
     const candidates = /** @type {number[]} */ ([]);
-    const skippedCount = await this.#addCandidates(rows, start, end, 0, candidates);
+    const level = selectFirstLevel(rows);
+    const skippedCount = await this.#addCandidates(rows, start, end, level, candidates);
     return (await this.#tree.readRows(createRowSet(candidates)))
       .map((listed) => ({ listed, ...this.#computeKey(listed) }))
       .sort((left, right) => left.value - right.value || (left.text < right.text ? -1 : 1))
@@ -51,13 +62,12 @@ export class RowOrder {
    */
   async findIndex(rows, row) {
     let index = 0;
-    for (let [tied, level] = [rows, 0]; tied.length > 1;) {
-      const words = await this.#readWords(tied, level);
-      const word = words[countBelow(tied, row)] ?? 0;
-      const parts = splitRows(tied, words, word, word);
-      index += parts.lessCount;
+    for (let [tied, level] = [rows, selectFirstLevel(rows)]; tied.length > 1;) {
+      const [word = 0] = await this.#readWords(Uint32Array.of(row), level);
+      const { lessCount, selected } = await this.#selectRows(tied, level, word, word);
+      index += lessCount;
       if (level === LOW_ID_LEVEL) break;
-      [tied, level] = [parts.first, this.#getNextLevel(level, word)];
+      [tied, level] = [selected, this.#getNextLevel(level, word)];
     }
     return index;
   }
@@ -72,12 +82,21 @@ export class RowOrder {
    * @returns {Promise<number>}
    */
   async #addCandidates(rows, start, end, level, candidates) {
+    if (start >= end) return 0;
     if (rows.length - (end - start) <= MAX_SURPLUS_ROWS) {
       rows.forEach((row) => candidates.push(row));
       return 0;
     }
+    if (level === INDEX_LEVEL && rows.length > MAX_SORTED_WORDS) {
+      const { lessCount, selected } = await this.#narrowRows(rows, start, end);
+      if (selected.length < rows.length) {
+        const [from, to] = [start - lessCount, end - lessCount];
+        return lessCount + (await this.#addCandidates(selected, from, to, level, candidates));
+      }
+    }
     const words = await this.#readWords(rows, level);
-    const [low, high] = selectWords(words, start, end - 1);
+    const sorted = words.toSorted();
+    const [low = 0, high = 0] = [sorted[start], sorted[end - 1]];
     const { lessCount, first, between, last } = splitRows(rows, words, low, high);
     between.forEach((row) => candidates.push(row));
     const firstEnd = Math.min(first.length, end - lessCount);
@@ -91,12 +110,63 @@ export class RowOrder {
   }
 
   /**
+   * Selects consecutive rows that include the range. A sample gives bounds between which few words
+   * lie, as in the algorithm of Floyd and Rivest.
+   * @param {Uint32Array} rows
+   * @param {number} start
+   * @param {number} end
+   */
+  async #narrowRows(rows, start, end) {
+    const stride = rows.length / SAMPLE_COUNT;
+    const sampleRows = new Uint32Array(SAMPLE_COUNT).map(
+      (_, index) => rows[Math.floor(index * stride)] ?? 0,
+    );
+    const samples = (await this.#readWords(sampleRows, INDEX_LEVEL)).sort();
+    const [first, last] = [Math.floor(start / stride), Math.floor(end / stride)];
+    // The square root is about the standard deviation of a sample's rank.
+    const deviation = Math.sqrt(Math.min(last, SAMPLE_COUNT - first, SAMPLE_COUNT / 4) + 1);
+    for (let margin = Math.ceil(3 * deviation); ; margin *= 4) {
+      const [low = -Infinity, high = Infinity] = [samples[first - margin], samples[last + margin]];
+      const range = await this.#selectRows(rows, INDEX_LEVEL, low, high);
+      if (range.lessCount <= start && end <= range.lessCount + range.selected.length) return range;
+    }
+  }
+
+  /**
+   * Counts the rows whose words are less than `low`, and selects those up to `high`.
+   * @param {Uint32Array} rows
+   * @param {number} level
+   * @param {number} low equal to `high` unless `level` is that of the index
+   * @param {number} high
+   */
+  async #selectRows(rows, level, low, high) {
+    if (level !== INDEX_LEVEL) {
+      const { lessCount, first } = splitRows(rows, await this.#readWords(rows, level), low, high);
+      return { lessCount, selected: first };
+    }
+    const range = await selectIndexRange(this.#tree, this.#indexName, rows, low, high);
+    const namedRows = createRowSet(
+      [...this.#displayNames.keys()].filter((row) => hasRow(rows, row)),
+    );
+    const storedWords = await readIndexWords(this.#tree, this.#indexName, namedRows);
+    /** @type {Map<number, boolean>} */
+    const membershipByRow = new Map();
+    (await this.#readWords(namedRows, level)).forEach((word, index) => {
+      range.lessCount += Number(word < low) - Number((storedWords[index] ?? 0) < low);
+      membershipByRow.set(namedRows[index] ?? 0, word >= low && word <= high);
+    });
+    return { ...range, selected: changeMembers(range.selected, membershipByRow) };
+  }
+
+  /**
    * @param {number} level
    * @param {number} word
    */
   #getNextLevel(level, word) {
-    if (level < 0) return LOW_ID_LEVEL;
-    return this.#sort === "name" && word % 256 !== 0 ? level + 1 : HIGH_ID_LEVEL;
+    if (isIdLevel(level)) return LOW_ID_LEVEL;
+    if (this.#sort === "name") return word % 256 !== 0 ? Math.max(0, level) + 1 : HIGH_ID_LEVEL;
+    const isExact = level !== INDEX_LEVEL || (this.#sort === "size" && word < MAX_SIZE_WORD);
+    return isExact ? HIGH_ID_LEVEL : 0;
   }
 
   /**
@@ -104,16 +174,18 @@ export class RowOrder {
    * @param {number} level
    */
   async #readWords(rows, level) {
-    const tree = this.#tree;
-    const words =
-      level === 0
-        ? await tree.readKeys(this.#sort === "name" ? "name0" : this.#sort, rows)
-        : await this.#computeWords(rows, level);
+    const [tree, sort] = [this.#tree, this.#sort];
+    const words = await (level === INDEX_LEVEL
+      ? readIndexWords(tree, this.#indexName, rows)
+      : sort === "name" || isIdLevel(level)
+        ? this.#computeWords(rows, level)
+        : readNumbers(tree, sort, rows));
     for (const [row, { name, orderId }] of this.#displayNames) {
       const index = countBelow(rows, row);
       if (rows[index] !== row) continue;
-      words[index] =
-        level < 0 ? getIdWord(orderId, level, 1) : tree.nameKeys.loadText(name).computeWord(level);
+      words[index] = isIdLevel(level)
+        ? getIdWord(orderId, level, 1)
+        : tree.nameKeys.loadText(name).computeWord(Math.max(0, level));
     }
     return words;
   }
@@ -125,34 +197,38 @@ export class RowOrder {
   async #computeWords(rows, level) {
     const words = new Float64Array(rows.length);
     const { nameKeys } = this.#tree;
-    await this.#tree.mapBlocks(async (block, { firstRow, endRow }) => {
-      const start = countBelow(rows, firstRow);
-      const ranks = Array.from(
-        rows.subarray(start, countBelow(rows, endRow)),
-        (row) => row - firstRow,
-      );
-      if (level < 0)
-        words.set(
-          ranks.map((rank) => getIdWord(block.values.getId(rank), level, 0)),
-          start,
-        );
-      else {
-        await block.visitNames(ranks, (cursor, index) => {
-          words[start + index] = nameKeys.loadName(cursor).computeWord(level);
-        });
-      }
-    }, rows);
+    await this.#tree.mapRanks(rows, (block, ranks, start) =>
+      isIdLevel(level)
+        ? words.set(
+            ranks.map((rank) => getIdWord(block.values.getId(rank), level, 0)),
+            start,
+          )
+        : block.visitNames(ranks, (cursor, index) => {
+            words[start + index] = nameKeys.loadName(cursor).computeWord(level);
+          }),
+    );
     return words;
   }
 
   /** @param {ListedRow} listed */
   #computeKey(listed) {
-    if (this.#sort !== "name")
-      return { value: listed[/** @type {"size"} */ (this.#sort)], text: padId(listed.id) };
+    if (this.#sort !== "name") return { value: listed[this.#sort], text: padId(listed.id) };
     const display = this.#displayNames.get(listed.row);
     const key = this.#tree.nameKeys.loadText((display ?? listed).name).computeKey();
     return { value: 0, text: `${key}\0${padId(display?.orderId ?? listed.id)}${display ? 1 : 0}` };
   }
+}
+
+/** @param {Uint32Array} rows */
+function selectFirstLevel(rows) {
+  return hasFewPages(rows, MAX_UNINDEXED_PAGES) && rows.length <= MAX_SORTED_WORDS
+    ? 0
+    : INDEX_LEVEL;
+}
+
+/** @param {number} level */
+function isIdLevel(level) {
+  return level === HIGH_ID_LEVEL || level === LOW_ID_LEVEL;
 }
 
 /**
@@ -165,41 +241,6 @@ function getIdWord(id, level, lastBit) {
   return level === HIGH_ID_LEVEL
     ? parseInt(stream.slice(0, 12), 16)
     : parseInt(stream.slice(12), 16) * 2 ** 32 + sequence * 2 + lastBit;
-}
-
-/**
- * Returns the elements that `words` would have at two indexes if it were sorted. A sample gives
- * bounds between which few words lie, as in the algorithm of Floyd and Rivest.
- * @param {Float64Array} words
- * @param {number} firstIndex
- * @param {number} lastIndex
- * @returns {[number, number]}
- */
-function selectWords(words, firstIndex, lastIndex) {
-  const stride = Math.ceil(words.length / SAMPLE_COUNT);
-  const samples = new Float64Array(Math.floor(words.length / stride))
-    .map((_, index) => words[index * stride] ?? 0)
-    .sort();
-  for (let margin = SAMPLE_MARGIN; ; margin *= 4) {
-    const low = samples[Math.floor(firstIndex / stride) - margin] ?? -Infinity;
-    const high = samples[Math.floor(lastIndex / stride) + margin] ?? Infinity;
-    const between = [];
-    let [lessCount, lowCount, highCount] = [0, 0, 0];
-    for (let index = 0; index < words.length; index++) {
-      const word = words[index] ?? 0;
-      if (word > high) continue;
-      if (word < low) lessCount++;
-      else if (word === low) lowCount++;
-      else if (word === high) highCount++;
-      else between.push(word);
-    }
-    const start = lessCount + lowCount;
-    if (firstIndex < lessCount || lastIndex >= start + between.length + highCount) continue;
-    const sorted = new Float64Array(between).sort();
-    const getWord = (/** @type {number} */ index) =>
-      index < start ? low : (sorted[index - start] ?? high);
-    return [getWord(firstIndex), getWord(lastIndex)];
-  }
 }
 
 /**

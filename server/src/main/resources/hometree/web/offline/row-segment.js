@@ -1,18 +1,16 @@
 // A segment is an immutable list of rows in ascending order of ID. Its values `numbers` and `names`
 // are the device's columns, with the offset of each page. A sync decodes only the value `parents`.
-/** @import { NameKeys } from "./name-keys.js" */
 import { BLOCK_LENGTH } from "./block-values.js";
 import { ByteReader } from "./byte-reader.js";
 import { packCompressedValue } from "./compressed-value.js";
 import { NAME_COLUMN_COUNT, NameCursor } from "./name-cursor.js";
-import { addTrigrams, createTrigramFilters } from "./name-trigrams.js";
 import { buildParentRuns } from "./parent-runs.js";
-import { NUMBER_COLUMN_COUNT, PAGE_ROWS, RowCursor, borrowKeys } from "./row-cursor.js";
-import { packSections, viewSection } from "./stored-value.js";
+import { NUMBER_COLUMN_COUNT, RowCursor, countPages } from "./row-cursor.js";
+import { packSections, viewSection, viewSections } from "./stored-value.js";
 
 /** The first section of `numbers` and of `names` that is a column. */
 const FIRST_COLUMN = 2;
-const MAX_RUN_LENGTH = 255;
+const COLUMN_COUNTS = { numbers: NUMBER_COLUMN_COUNT, names: NAME_COLUMN_COUNT };
 
 /** @type {Uint8Array[]} by their byte */
 const constantColumns = [];
@@ -47,7 +45,7 @@ export function splitSegment(reader, rowCount) {
  */
 function readPageOffsets(pageLengths, rowCount) {
   const reader = new ByteReader(pageLengths);
-  const pageCount = Math.ceil(rowCount / PAGE_ROWS);
+  const pageCount = countPages(rowCount);
   const numberOffsets = new Uint32Array(pageCount * NUMBER_COLUMN_COUNT);
   const nameOffsets = new Uint32Array(pageCount * NAME_COLUMN_COUNT);
   /** @type {(offsets: Uint32Array, count: number, page: number) => void} */
@@ -62,51 +60,56 @@ function readPageOffsets(pageLengths, rowCount) {
   return [numberOffsets, nameOffsets];
 }
 
-/** @param {StoredValue} value `numbers` */
-export function openNumbers(value) {
-  const dictionaries = new ByteReader(viewSection(value, 0, Uint8Array));
-  const columns = viewColumns(value, NUMBER_COLUMN_COUNT);
+/**
+ * Returns one page of the value `name`: its dictionaries, and its part of each column.
+ * @param {StoredValue} value
+ * @param {ColumnsName} name
+ * @param {number} page
+ * @returns {PageColumns}
+ */
+export function slicePage(value, name, page) {
+  const count = COLUMN_COUNTS[name];
+  const offsets = viewSection(value, 1, Uint32Array).subarray(page * count);
+  const columns = viewSections(value, FIRST_COLUMN, count).map((column, index) =>
+    column.length === 1 ? column : column.subarray(offsets[index], offsets[count + index]),
+  );
+  return [viewSection(value, 0, Uint8Array), ...columns];
+}
+
+/**
+ * Returns a value with one page of both, so that reading scattered rows reads little else.
+ * @param {StoredValue} numbers
+ * @param {StoredValue} names
+ * @param {number} page
+ */
+export function packPage(numbers, names, page) {
+  return packSections([...slicePage(numbers, "numbers", page), ...slicePage(names, "names", page)]);
+}
+
+/**
+ * As `slicePage`, for a result of `packPage`.
+ * @param {StoredValue} value
+ * @param {ColumnsName} name
+ * @returns {PageColumns}
+ */
+export function viewPage(value, name) {
+  return viewSections(
+    value,
+    name === "numbers" ? 0 : 1 + NUMBER_COLUMN_COUNT,
+    1 + COLUMN_COUNTS[name],
+  );
+}
+
+/** @param {PageColumns} page of `numbers` */
+export function openNumbers(page) {
+  const dictionaries = new ByteReader(/** @type {Uint8Array} */ (page[0]));
+  const columns = page.slice(1).map(expandConstantColumn);
   return new RowCursor(dictionaries.readStrings(), dictionaries.readStrings(), columns);
 }
 
-/** @param {StoredValue} value `names` */
-export function openNames(value) {
-  return new NameCursor(viewColumns(value, NAME_COLUMN_COUNT));
-}
-
-/**
- * Moves `cursor`, which reads `value`, to each of the ascending `indexes` and calls `visitRow`.
- * @param {StoredValue} value
- * @param {RowCursor | NameCursor} cursor
- * @param {number[]} indexes
- * @param {(position: number) => unknown} visitRow gets an index into `indexes`
- */
-export function seekRows(value, cursor, indexes, visitRow) {
-  const pageOffsets = viewSection(value, 1, Uint32Array);
-  const { columns } = cursor;
-  let [currentPage, nextIndex] = [-1, 0];
-  indexes.forEach((index, position) => {
-    const page = Math.floor(index / PAGE_ROWS);
-    if (page !== currentPage) {
-      columns.forEach((column, each) => {
-        column.offset = pageOffsets[page * columns.length + each] ?? 0;
-      });
-      if (cursor instanceof RowCursor) cursor.startPage();
-      [currentPage, nextIndex] = [page, page * PAGE_ROWS];
-    }
-    for (; nextIndex <= index; nextIndex++) cursor.readNext();
-    visitRow(position);
-  });
-}
-
-/**
- * @param {StoredValue} value
- * @param {number} count
- */
-function viewColumns(value, count) {
-  return Array.from({ length: count }, (_, index) =>
-    expandConstantColumn(viewSection(value, FIRST_COLUMN + index, Uint8Array)),
-  );
+/** @param {PageColumns} page of `names` */
+export function openNames(page) {
+  return new NameCursor(page.slice(1).map(expandConstantColumn));
 }
 
 /**
@@ -114,58 +117,7 @@ function viewColumns(value, count) {
  * @param {Uint8Array} column
  */
 function expandConstantColumn(column) {
-  const [byte = 0] = column;
   if (column.length !== 1) return column;
+  const byte = column[0] ?? 0;
   return (constantColumns[byte] ??= new Uint8Array(BLOCK_LENGTH).fill(byte));
-}
-
-/**
- * Returns the value and the length of each run of equal `words`, which it overwrites.
- * @param {Float64Array} words
- */
-function encodeRuns(words) {
-  const lengths = new Uint8Array(words.length);
-  let count = 0;
-  for (let start = 0, end = 0; start < words.length; start = end) {
-    const limit = Math.min(words.length, start + MAX_RUN_LENGTH);
-    while (end < limit && words[end] === words[start]) end++;
-    words[count] = words[start] ?? 0;
-    lengths[count++] = end - start;
-  }
-  return [words.subarray(0, count), lengths.subarray(0, count)];
-}
-
-/**
- * Returns the first word of each name's key. The result is valid until the next call.
- * @param {StoredValue} value `name0`
- * @param {number} rowCount
- */
-export function readFirstWords(value, rowCount) {
-  const [words, lengths] = [viewSection(value, 0, Float64Array), viewSection(value, 1, Uint8Array)];
-  const keys = borrowKeys(rowCount);
-  for (let run = 0, index = 0; run < words.length; run++) {
-    const word = words[run] ?? 0;
-    for (const end = index + (lengths[run] ?? 0); index < end; index++) keys[index] = word;
-  }
-  return keys;
-}
-
-/**
- * Returns the sections of the indexes `hash`, `name0` and `trigrams`.
- * @param {StoredValue} value `names`
- * @param {number} rowCount
- * @param {NameKeys} nameKeys
- */
-export function deriveNameIndexes(value, rowCount, nameKeys) {
-  const cursor = openNames(value);
-  const [hashes, firstWords] = [new Float64Array(rowCount), new Float64Array(rowCount)];
-  const trigrams = createTrigramFilters(rowCount);
-  for (let index = 0; index < rowCount; index++) {
-    cursor.readNext();
-    nameKeys.loadName(cursor);
-    hashes[index] = nameKeys.computeHash();
-    firstWords[index] = nameKeys.computeWord(0);
-    addTrigrams(trigrams, index, nameKeys.searchForm, nameKeys.searchLength);
-  }
-  return [[hashes], encodeRuns(firstWords), [trigrams]];
 }

@@ -1,7 +1,8 @@
 // Finds the results of a search in an edited tree, as the device's `FilterCompiler` and `ListingLoader`
-// do. A mask has one byte for each row. The device has decided what is hidden, clutter or a copy.
+// do. The device has decided what is hidden, clutter or a copy.
 /** @import { EditedTree } from "./edited-tree.js" */
 import { CopyGroups } from "./copy-groups.js";
+import { intersectMask, listRows, subtractMask, uniteMask } from "./row-masks.js";
 import { MaskSource } from "./rule-masks.js";
 import { parseRule } from "./rule-parser.js";
 
@@ -71,7 +72,7 @@ class RuleEvaluator {
    * @param {MaskSource} masks
    * @param {CopyGroups | null} groups null if the copies of a file do not exclude it
    * @param {boolean} showsCopies
-   * @param {Uint8Array} directories
+   * @param {Mask} directories
    */
   constructor(masks, groups, showsCopies, directories) {
     this.#directories = directories;
@@ -83,9 +84,9 @@ class RuleEvaluator {
   /**
    * Resolves to a new mask of those of `candidates` that match.
    * @param {RuleExpression} expression
-   * @param {Uint8Array} candidates
+   * @param {Mask} candidates
    * @param {boolean} isExcluding whether a match counts against a file, and so against its copies
-   * @returns {Promise<Uint8Array>}
+   * @returns {Promise<Mask>}
    */
   async selectRows(expression, candidates, isExcluding) {
     if ("key" in expression) {
@@ -96,7 +97,7 @@ class RuleEvaluator {
       return FILE_KEYS.includes(expression.key) ? subtractMask(mask, this.#directories) : mask;
     }
     const { operator, operands } = expression;
-    let remaining = copyMask(candidates);
+    let remaining = candidates.slice();
     for (const operand of operands) {
       const matches = await this.selectRows(
         operand,
@@ -105,15 +106,15 @@ class RuleEvaluator {
       );
       remaining = operator === "and" ? matches : subtractMask(remaining, matches);
     }
-    return operator === "or" ? subtractMask(copyMask(candidates), remaining) : remaining;
+    return operator === "or" ? subtractMask(candidates.slice(), remaining) : remaining;
   }
 
   /**
    * Resolves to a new mask, which may have rows that are no candidates.
    * @param {RuleTerm} term
-   * @param {Uint8Array} candidates
+   * @param {Mask} candidates
    * @param {boolean} isExcluding
-   * @returns {Promise<Uint8Array>}
+   * @returns {Promise<Mask>}
    */
   async #selectTerm(term, candidates, isExcluding) {
     const masks = this.#masks;
@@ -123,11 +124,11 @@ class RuleEvaluator {
       if (isExcluding) this.#groups?.addCopies(mask);
       return mask;
     };
-    if (key === "show" || key === "clutter") return copyMask(candidates);
+    if (key === "show" || key === "clutter") return candidates.slice();
     if (key === "rating" && min === 0) {
       const higher = { key, min: max + 1, max: Infinity };
       return subtractMask(
-        copyMask(candidates),
+        candidates.slice(),
         await this.#selectTerm(higher, candidates, !isExcluding),
       );
     }
@@ -137,61 +138,10 @@ class RuleEvaluator {
     if (key !== "modified" || !term.isRecent || this.#showsCopies || !this.#groups)
       return masks.selectNumber(term, candidates);
     // Making a copy is no recent change.
-    const files = copyMask(candidates);
+    const files = candidates.slice();
     this.#groups.addCopies(files);
     const recent = intersectMask(await masks.selectNumber(term, files), files);
     this.#groups.addCopies(subtractMask(files, recent));
     return subtractMask(recent, files);
   }
-}
-
-/**
- * A mask's length is a multiple of 4.
- * @param {Uint8Array} mask
- */
-function viewWords(mask) {
-  return new Int32Array(mask.buffer);
-}
-
-/**
- * @param {Uint8Array} mask
- * @returns {Uint8Array}
- */
-function copyMask(mask) {
-  return mask.slice();
-}
-
-/** @type {(target: Uint8Array, mask: Uint8Array) => Uint8Array} */
-function intersectMask(target, mask) {
-  const [words, others] = [viewWords(target), viewWords(mask)];
-  for (let index = 0; index < words.length; index++)
-    words[index] = (words[index] ?? 0) & (others[index] ?? 0);
-  return target;
-}
-
-/** @type {(target: Uint8Array, mask: Uint8Array) => Uint8Array} */
-function subtractMask(target, mask) {
-  const [words, others] = [viewWords(target), viewWords(mask)];
-  for (let index = 0; index < words.length; index++)
-    words[index] = (words[index] ?? 0) & ~(others[index] ?? 0);
-  return target;
-}
-
-/** @type {(target: Uint8Array, mask: Uint8Array) => Uint8Array} */
-function uniteMask(target, mask) {
-  const [words, others] = [viewWords(target), viewWords(mask)];
-  for (let index = 0; index < words.length; index++)
-    words[index] = (words[index] ?? 0) | (others[index] ?? 0);
-  return target;
-}
-
-/** @param {Uint8Array} mask */
-function listRows(mask) {
-  const words = viewWords(mask);
-  let count = 0;
-  for (let index = 0; index < words.length; index++)
-    count += Math.imul(words[index] ?? 0, 0x01010101) >>> 24;
-  const rows = new Uint32Array(count);
-  for (let row = 0, offset = 0; offset < count; row++) if (mask[row]) rows[offset++] = row;
-  return rows;
 }

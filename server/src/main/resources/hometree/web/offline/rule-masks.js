@@ -1,17 +1,29 @@
-// Tests the terms of a rule on the rows of an edited tree. Each result is a new mask, which has one
-// byte for each row.
+// Tests the terms of a rule on the rows of an edited tree. Each result is a new mask.
 /** @import { EditedTree } from "./edited-tree.js" */
-/** @import { StoredBlock } from "./stored-block.js" */
 import { foldCase } from "../core/paths.js";
+import { BLOCK_LENGTH } from "./block-values.js";
+import { MAX_SIZE_WORD } from "./key-runs.js";
+import { readNumbers } from "./key-scans.js";
+import { hashString } from "./name-keys.js";
 import { findExtensionDot } from "./name-suffix.js";
-import { NameText } from "./name-text.js";
+import { searchPage } from "./name-text.js";
 import { createPageSelector } from "./name-trigrams.js";
 import { PAGE_ROWS } from "./row-cursor.js";
-import { openNumbers } from "./row-segment.js";
+import {
+  createMask,
+  intersectMask,
+  listRows,
+  mayHaveRow,
+  setBit,
+  setRange,
+  subtractMask,
+} from "./row-masks.js";
 import { DAY_MILLIS } from "./rule-ranges.js";
 import { countBelow } from "./sorted-arrays.js";
 import { viewSection } from "./stored-value.js";
-import { compilePattern, matchesText } from "./text-pattern.js";
+import { TEXT_END, compilePattern, matchesText } from "./text-pattern.js";
+
+const ALL_RANKS = new Uint32Array(BLOCK_LENGTH).map((_, rank) => rank);
 
 export class MaskSource {
   #edited;
@@ -27,7 +39,7 @@ export class MaskSource {
   async loadSet(name) {
     const mask = this.#createMask();
     await this.#tree.mapBlocks(({ values }, { firstRow }) =>
-      values.forEachRun(name, (start, end) => mask.fill(1, firstRow + start, firstRow + end)),
+      values.forEachRun(name, (start, end) => setRange(mask, firstRow + start, firstRow + end)),
     );
     return mask;
   }
@@ -35,34 +47,75 @@ export class MaskSource {
   /**
    * Tests `kind`, `size`, `taken` or `modified`.
    * @param {RuleTerm} term
-   * @param {Uint8Array} candidates
+   * @param {Mask} candidates
    */
-  selectNumber({ key, value = "", min = 0, max = 0 }, candidates) {
+  async selectNumber({ key, value = "", min = 0, max = 0 }, candidates) {
+    if (key === "kind")
+      return this.#selectWords(key, candidates, hashString(value), hashString(value));
+    if (key === "taken") return this.#selectWords(key, candidates, min, max);
+    if (key === "size") {
+      const mask = await this.#selectWords(key, candidates, min, Math.min(max, MAX_SIZE_WORD - 1));
+      if (max < MAX_SIZE_WORD) return mask;
+      const large = await this.#selectWords(key, candidates, MAX_SIZE_WORD, MAX_SIZE_WORD);
+      return this.#addExactMatches(mask, large, key, (size) => size >= min && size <= max);
+    }
+    // The index has days of UTC, from which a local time is less than a day away.
     const { zone_offsets: offsets } = this.#tree.outline;
-    const scale = { taken: DAY_MILLIS / 1000, modified: DAY_MILLIS }[key] ?? 1;
-    return this.#scanSegments(candidates, async (segment, addIndex) => {
-      const cursor = openNumbers(await this.#tree.cache.loadValue(segment, "numbers"));
-      const kindIndex = cursor.kinds.indexOf(value);
-      const [start, end] =
-        key === "kind" ? [kindIndex, kindIndex + 1] : [min * scale, (max + 1) * scale];
-      const keys = cursor.readKeys(key, segment.rowCount);
-      for (let index = 0; index < keys.length; index++) {
-        let number = keys[index] ?? 0;
-        // The offset of the time zone matters only near a bound.
-        if (
-          key === "modified" &&
-          Math.min(Math.abs(number - start), Math.abs(number - end)) < scale
-        )
-          number += offsets.millis[countBelow(offsets.transitions, number + 1)] ?? 0;
-        if (number >= start && number < end) addIndex(index);
-      }
+    const mask = await this.#selectWords("modified", candidates, min + 1, max - 1);
+    const near = subtractMask(
+      await this.#selectWords("modified", candidates, min - 1, max + 1),
+      mask,
+    );
+    return this.#addExactMatches(mask, near, "modified", (millis) => {
+      const offset = offsets.millis[countBelow(offsets.transitions, millis + 1)] ?? 0;
+      return millis + offset >= min * DAY_MILLIS && millis + offset < (max + 1) * DAY_MILLIS;
     });
+  }
+
+  /**
+   * Resolves to the candidates whose words in the index `name` are from `min` to `max`.
+   * @param {KeyName} name
+   * @param {Mask} candidates
+   * @param {number} min
+   * @param {number} max
+   */
+  async #selectWords(name, candidates, min, max) {
+    const mask = this.#createMask();
+    await this.#tree.mapBlocks(async (block, { firstRow, endRow }) => {
+      if (!mayHaveRow(candidates, firstRow, endRow)) return;
+      await block.visitKeyRuns(
+        name,
+        ALL_RANKS.subarray(0, endRow - firstRow),
+        0,
+        ({ words, ends, count }) => {
+          for (let run = 0, start = 0; run < count; start = ends[run++] ?? 0) {
+            const word = words[run] ?? 0;
+            if (word >= min && word <= max)
+              setRange(mask, firstRow + start, firstRow + (ends[run] ?? 0));
+          }
+        },
+      );
+    });
+    return intersectMask(mask, candidates);
+  }
+
+  /**
+   * @param {Mask} mask
+   * @param {Mask} undecided the rows to test
+   * @param {NumberName} name
+   * @param {(number: number) => boolean} isMatch
+   */
+  async #addExactMatches(mask, undecided, name, isMatch) {
+    const rows = listRows(undecided);
+    const numbers = await readNumbers(this.#tree, name, rows);
+    rows.forEach((row, index) => isMatch(numbers[index] ?? 0) && setBit(mask, row));
+    return mask;
   }
 
   /**
    * Tests `name` or `ext`.
    * @param {RuleTerm} term
-   * @param {Uint8Array} candidates
+   * @param {Mask} candidates
    */
   async selectName({ pattern, value }, candidates) {
     const glob = pattern ?? `*?.${value}`;
@@ -84,11 +137,11 @@ export class MaskSource {
     const mask = await this.#scanNames(null, pattern, expression);
     // A directory must have the text as whole words.
     const wholeWords = this.#compilePattern(`* ${pattern.slice(1, -1)} *`, true);
-    const directories = (await this.#tree.listMembers("directories")).filter((row) => mask[row]);
+    const directories = listRows(intersectMask(await this.loadSet("directories"), mask));
     const ids = (await this.#tree.readRows(directories))
       .filter(({ name }) => this.#matchesText(wholeWords, ` ${name} `))
       .map(({ id }) => id);
-    await this.#tree.forEachDescendant(ids, (row) => (mask[row] = 1));
+    await this.#tree.forEachDescendant(ids, (row) => setBit(mask, row));
     return this.#addDisplayNames(mask, expression);
   }
 
@@ -105,7 +158,9 @@ export class MaskSource {
       resultsByTag.get(tag) ?? resultsByTag.set(tag, isMatch(tag)).get(tag);
     const mask = this.#createMask();
     await this.#edited.forEachAnnotated((row, { attributes: { note, rating }, tags }) => {
-      mask[row] = Number(
+      setBit(
+        mask,
+        row,
         key === "rating"
           ? Number(rating) >= min && Number(rating) <= max
           : (key !== "note" && tags.some(isMatchingTag)) ||
@@ -116,7 +171,7 @@ export class MaskSource {
   }
 
   #createMask() {
-    return new Uint8Array(4 * Math.ceil((this.#tree.ranges.at(-1)?.endRow ?? 0) / 4));
+    return createMask(this.#tree.ranges.at(-1)?.endRow ?? 0);
   }
 
   /**
@@ -136,62 +191,60 @@ export class MaskSource {
   }
 
   /**
-   * @param {Uint8Array} mask
+   * @param {Mask} mask
    * @param {RegExp} expression
    */
   async #addDisplayNames(mask, expression) {
     await this.#edited.forEachSearchedName((row, name) => {
-      if (this.#matchesText(expression, name)) mask[row] = 1;
+      if (this.#matchesText(expression, name)) setBit(mask, row);
     });
     return mask;
   }
 
   /**
-   * @param {Uint8Array | null} candidates
+   * @param {Mask | null} candidates a block that has none of them is skipped
    * @param {string} pattern of `expression`
    * @param {RegExp} expression
-   * @param {(name: string) => boolean} isMatch decides for a name that is not in ASCII
+   * @param {(name: string) => boolean} [isMatch] decides for a name that is not in ASCII
    */
-  #scanNames(
-    candidates,
-    pattern,
-    expression,
-    isMatch = (name) => this.#matchesText(expression, name),
-  ) {
+  async #scanNames(candidates, pattern, expression, isMatch) {
     const { cache, nameKeys } = this.#tree;
     const listPages = createPageSelector(nameKeys.foldText(pattern));
-    return this.#scanSegments(candidates, async (segment, addIndex) => {
-      const indexes = /** @type {number[]} */ ([]);
-      for (const page of listPages(
-        viewSection(await cache.loadValue(segment, "trigrams"), 0, Int32Array),
-      )) {
-        const end = Math.min(segment.rowCount, (page + 1) * PAGE_ROWS);
-        for (let index = page * PAGE_ROWS; index < end; index++) indexes.push(index);
-      }
-      if (indexes.length === 0) return;
-      const addName = (/** @type {number} */ index) => addIndex(indexes[index] ?? 0);
-      const text = new NameText(await cache.loadValue(segment, "names"), indexes);
-      text.forEachMatch(expression, addName);
-      text.unicodeNames.forEach((name, index) => isMatch(name) && addName(index));
-    });
-  }
-
-  /**
-   * @param {Uint8Array | null} candidates a block that has none of them is skipped
-   * @param {(segment: StoredSegment, addIndex: (index: number) => void) => Promise<void>} scanSegment
-   */
-  async #scanSegments(candidates, scanSegment) {
     const mask = this.#createMask();
-    await this.#tree.mapBlocks(async (/** @type {StoredBlock} */ block, { firstRow, endRow }) => {
-      if (candidates && !candidates.subarray(firstRow, endRow).includes(1)) return;
-      const scans = block.segments.map((segment, segmentIndex) =>
-        scanSegment(segment, (index) => {
-          const rank = block.findRank(segmentIndex, index);
-          if (rank >= 0) mask[firstRow + rank] = 1;
-        }),
-      );
+    await this.#tree.mapBlocks(async (block, { firstRow, endRow }) => {
+      if (candidates && !mayHaveRow(candidates, firstRow, endRow)) return;
+      const scans = block.segments.map(async (segment, segmentIndex) => {
+        const scanPage = async (/** @type {number} */ page) => {
+          const value = await cache.loadPage(segment, "names", page);
+          const rowCount = Math.min(PAGE_ROWS, segment.rowCount - page * PAGE_ROWS);
+          this.#scanPage(value, rowCount, expression, isMatch, (index) => {
+            const rank = block.findRank(segmentIndex, page * PAGE_ROWS + index);
+            if (rank >= 0) setBit(mask, firstRow + rank);
+          });
+        };
+        const filters = viewSection(await cache.loadValue(segment, "trigrams"), 0, Int32Array);
+        await Promise.all(listPages(filters).map(scanPage));
+      });
       await Promise.all(scans);
     });
     return mask;
+  }
+
+  /**
+   * @param {PageColumns} page
+   * @param {number} rowCount
+   * @param {RegExp} expression
+   * @param {((name: string) => boolean) | undefined} isMatch
+   * @param {(index: number) => void} addIndex
+   */
+  #scanPage(page, rowCount, expression, isMatch, addIndex) {
+    const { otherIndexes, otherText } = searchPage(page, rowCount, expression, addIndex);
+    if (otherIndexes.length === 0) return;
+    // Folding has a high cost for each call.
+    const texts = (isMatch ? otherText : this.#tree.nameKeys.foldText(otherText)).split(TEXT_END);
+    otherIndexes.forEach((index, position) => {
+      const text = texts[position] ?? "";
+      if (isMatch ? isMatch(text) : matchesText(expression, text)) addIndex(index);
+    });
   }
 }

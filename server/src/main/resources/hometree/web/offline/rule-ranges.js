@@ -1,6 +1,7 @@
 // Parses the values of the keys that take a number, a date, a comparison or a range; see the device's
 // `RangeParser`. Dates become days since 1970.
 export const DAY_MILLIS = 86_400_000;
+export const DAY_SECONDS = DAY_MILLIS / 1000;
 const MAX_RATING = 5;
 const SIZE = /^(\d{1,9})(?:\.(\d{1,3}))?(?:([kmgt])(i?)b?|b)?$/;
 const DATE = /^(19[5-9]\d|20\d\d)(?:-(\d\d)(?:-(\d\d))?)?$/;

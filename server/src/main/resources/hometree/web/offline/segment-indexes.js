@@ -2,15 +2,18 @@
 // when it is first read, and stored once the page is idle.
 /** @import { NameKeys } from "./name-keys.js" */
 /** @import { ValueCache } from "./value-cache.js" */
-import { deriveNameIndexes } from "./row-segment.js";
+import { deriveNameIndexes, deriveNumberIndexes } from "./index-derivation.js";
+import { countPages } from "./row-cursor.js";
+import { packPage, slicePage, viewPage } from "./row-segment.js";
 import { packSections } from "./stored-value.js";
 
 /**
  * Each function returns the sections of the indexes `names`, in their order, from the value `source`.
- * @type {{source: string, names: string[], derive: (value: StoredValue, rowCount: number, nameKeys: NameKeys) => ArrayBufferView[][]}[]}
+ * @type {{source: ColumnsName, names: string[], derive: (pages: PageColumns[], rowCount: number, nameKeys: NameKeys) => ArrayBufferView[][]}[]}
  */
 const DERIVATIONS = [
   { source: "names", names: ["hash", "name0", "trigrams"], derive: deriveNameIndexes },
+  { source: "numbers", names: ["size", "taken", "modified", "kind"], derive: deriveNumberIndexes },
 ];
 
 export const INDEX_NAMES = DERIVATIONS.flatMap(({ names }) => names);
@@ -19,7 +22,7 @@ export const INDEX_NAMES = DERIVATIONS.flatMap(({ names }) => names);
 export class IndexedValues {
   #cache;
   #nameKeys;
-  /** @type {Map<string, Promise<StoredValue[]>>} the running derivations, by segment and source */
+  /** @type {Map<string, Promise<StoredValue[]>>} the running derivations, by segment and names */
   #derivations = new Map();
 
   /**
@@ -29,6 +32,7 @@ export class IndexedValues {
   constructor(cache, nameKeys) {
     this.#cache = cache;
     this.#nameKeys = nameKeys;
+    this.store = cache.store;
   }
 
   /**
@@ -57,15 +61,47 @@ export class IndexedValues {
   }
 
   /**
-   * Resolves to all indexes of `segment` by name, without caching them.
+   * Resolves to one page of the value `name`, which is read whole until the pages are stored.
+   * @param {StoredSegment} segment
+   * @param {ColumnsName} name
+   * @param {number} page
+   */
+  async loadPage(segment, name, page) {
+    const value = await this.#cache.findPage(segment, page);
+    return value
+      ? viewPage(value, name)
+      : slicePage(await this.#cache.loadValue(segment, name), name, page);
+  }
+
+  /**
+   * Resolves to the pages to store.
    * @param {StoredSegment} segment
    */
-  async computeIndexes(segment) {
+  async computePages(segment) {
+    const [numbers, names] = await Promise.all([
+      this.#cache.readValue(segment, "numbers"),
+      this.#cache.readValue(segment, "names"),
+    ]);
+    return Array.from({ length: countPages(segment.rowCount) }, (_, page) =>
+      packPage(numbers, names, page),
+    );
+  }
+
+  /**
+   * Resolves to the indexes `names` of `segment` by name, without caching them.
+   * @param {StoredSegment} segment
+   * @param {string[]} names
+   */
+  async computeIndexes(segment, names) {
     /** @type {Map<string, StoredValue>} */
     const valuesByName = new Map();
-    for (const derivation of DERIVATIONS) {
-      const values = await this.#computeValues(segment, derivation);
-      values.forEach((value, index) => valuesByName.set(derivation.names[index] ?? "", value));
+    for (const derivation of DERIVATIONS.filter((each) =>
+      each.names.some((name) => names.includes(name)),
+    )) {
+      (await this.#computeValues(segment, derivation)).forEach((value, index) => {
+        const name = derivation.names[index] ?? "";
+        if (names.includes(name)) valuesByName.set(name, value);
+      });
     }
     return valuesByName;
   }
@@ -99,6 +135,9 @@ export class IndexedValues {
    */
   async #computeValues(segment, { source, derive }) {
     const value = await this.#cache.readValue(segment, source);
-    return derive(value, segment.rowCount, this.#nameKeys).map(packSections);
+    const pages = Array.from({ length: countPages(segment.rowCount) }, (_, page) =>
+      slicePage(value, source, page),
+    );
+    return derive(pages, segment.rowCount, this.#nameKeys).map(packSections);
   }
 }

@@ -16,12 +16,17 @@ export function findFirstIndex(length, isReached) {
 }
 
 /**
- * Returns the number of `values` that are less than `bound`.
+ * Returns the number of `values` that are less than `bound`, which is from `start` to `end`.
  * @param {ArrayLike<number>} values
  * @param {number} bound
  */
-export function countBelow(values, bound) {
-  return findFirstIndex(values.length, (index) => (values[index] ?? 0) >= bound);
+export function countBelow(values, bound, start = 0, end = values.length) {
+  while (start < end) {
+    const middle = (start + end) >>> 1;
+    if ((values[middle] ?? 0) < bound) start = middle + 1;
+    else end = middle;
+  }
+  return start;
 }
 
 /**
@@ -34,7 +39,7 @@ export function hasRow(rows, row) {
 
 /** @param {Iterable<number>} rows */
 export function createRowSet(rows) {
-  return Uint32Array.from(new Set(rows)).sort();
+  return new Uint32Array(new Set(rows)).sort();
 }
 
 /**
@@ -64,16 +69,21 @@ export function changeMembers(rows, membershipByRow) {
 export function partitionRows(rows, others) {
   const common = [];
   for (let index = 0, otherIndex = 0; index < rows.length && otherIndex < others.length;) {
-    const difference = (rows[index] ?? 0) - (others[otherIndex] ?? 0);
-    if (difference === 0) common.push(rows[index] ?? 0);
-    if (difference <= 0) index++;
-    if (difference >= 0) otherIndex++;
+    const row = rows[index] ?? 0;
+    const other = others[otherIndex] ?? 0;
+    // Rows are distinct integers, which bounds how far ahead one can be.
+    if (row < other)
+      index = countBelow(rows, other, index, Math.min(rows.length, index + other - row));
+    else if (other < row)
+      otherIndex = countBelow(
+        others,
+        row,
+        otherIndex,
+        Math.min(others.length, otherIndex + row - other),
+      );
+    else common.push(rows[index++] ?? 0);
   }
   if (common.length === 0) return [new Uint32Array(0), rows];
-  const rest = new Uint32Array(rows.length - common.length);
-  for (let index = 0, commonIndex = 0; index < rows.length; index++) {
-    if (commonIndex < common.length && rows[index] === common[commonIndex]) commonIndex++;
-    else rest[index - commonIndex] = rows[index] ?? 0;
-  }
+  const rest = changeMembers(rows, new Map(common.map((row) => [row, false])));
   return [new Uint32Array(common), rest];
 }

@@ -2,7 +2,9 @@
 // segment that has its newest version.
 /** @import { IndexedValues } from "./segment-indexes.js" */
 import { BlockValues } from "./block-values.js";
-import { openNames, openNumbers, readFirstWords, seekRows } from "./row-segment.js";
+import { selectRuns } from "./key-runs.js";
+import { PAGE_ROWS } from "./row-cursor.js";
+import { openNames, openNumbers } from "./row-segment.js";
 import { viewSection } from "./stored-value.js";
 
 const MAX_SHORT_SLOTS = 0x10000;
@@ -100,42 +102,31 @@ export class StoredBlock {
   }
 
   /**
-   * Writes the key `name` of each of `rows` to `target`.
-   * @param {string} name `name0`, or a key of `RowCursor.readKeys`
-   * @param {Uint32Array} rows
+   * Resolves to the result of `visitRuns`, which must not retain the runs of `rows`.
+   * @template Result
+   * @param {KeyName} name
+   * @param {Uint32Array} rows ascending
    * @param {number} firstRow the row of rank 0
-   * @param {Float64Array} target
+   * @param {(runs: KeyRuns) => Result} visitRuns
    */
-  async readKeys(name, rows, firstRow, target) {
-    const isStored = name === "name0";
-    const values = await Promise.all(
-      this.segments.map((each) => this.#cache.loadValue(each, isStored ? name : "numbers")),
+  async visitKeyRuns(name, rows, firstRow, visitRuns) {
+    const indexes = await Promise.all(
+      this.segments.map((each) => this.#cache.loadValue(each, name)),
     );
-    values.forEach((value, segmentIndex) => {
-      const rowCount = this.segments[segmentIndex]?.rowCount ?? 0;
-      const keys = isStored
-        ? readFirstWords(value, rowCount)
-        : openNumbers(value).readKeys(name, rowCount);
-      copyKeys(keys, this.#slots, this.firstSlots[segmentIndex] ?? 0, rows, firstRow, target);
-    });
+    return visitRuns(selectRuns(name, indexes, this.#slots, rows, firstRow));
   }
 
   /**
-   * Visits at least the entries whose names have one of the hashes of `filter`.
+   * Resolves to at least the rows of a segment whose names have one of the hashes of `filter`.
+   * @param {StoredSegment} segment
    * @param {Int32Array} filter a result of `createHashFilter`
-   * @param {(rank: number, hash: number) => unknown} visitEntry
+   * @returns {Promise<NameMatch[]>}
    */
-  async forEachHashMatch(filter, visitEntry) {
-    const values = await Promise.all(
-      this.segments.map((each) => this.#cache.loadValue(each, "hash")),
-    );
-    values.forEach((value, segmentIndex) => {
-      const hashes = viewSection(value, 0, Float64Array);
-      for (const index of scanHashes(viewSection(value, 0, Int32Array), filter)) {
-        const rank = this.findRank(segmentIndex, index);
-        if (rank >= 0) visitEntry(rank, hashes[index] ?? 0);
-      }
-    });
+  async scanNames(segment, filter) {
+    const value = await this.#cache.loadValue(segment, "hash");
+    const hashes = viewSection(value, 0, Float64Array);
+    const indexes = scanHashes(viewSection(value, 0, Int32Array), filter);
+    return indexes.map((index) => ({ index, hash: hashes[index] ?? 0 }));
   }
 
   /**
@@ -146,7 +137,7 @@ export class StoredBlock {
     const rows = /** @type {StoredRow[]} */ (new Array(ranks.length));
     const names = /** @type {string[]} */ (new Array(ranks.length));
     await Promise.all([
-      this.#visitEntries("numbers", openNumbers, ranks, (cursor, index) => {
+      this.visitNumbers(ranks, (cursor, index) => {
         rows[index] = cursor.getRow();
       }),
       this.visitNames(ranks, (cursor, index) => (names[index] = cursor.getName())),
@@ -165,6 +156,15 @@ export class StoredBlock {
     return this.#visitEntries("names", openNames, ranks, visitName);
   }
 
+  /**
+   * As `visitNames`, for the other columns.
+   * @param {number[]} ranks ascending
+   * @param {(cursor: ReturnType<typeof openNumbers>, index: number) => unknown} visitRow
+   */
+  visitNumbers(ranks, visitRow) {
+    return this.#visitEntries("numbers", openNumbers, ranks, visitRow);
+  }
+
   /** @param {number} rank */
   locateRank(rank) {
     const slot = this.#slots.length > 0 ? (this.#slots[rank] ?? 0) : rank;
@@ -175,47 +175,35 @@ export class StoredBlock {
   }
 
   /**
-   * @template {Parameters<typeof seekRows>[1]} Cursor
-   * @param {string} name of a segment's value
-   * @param {(value: StoredValue) => Cursor} openCursor
+   * @template {{readNext(): void}} Cursor
+   * @param {ColumnsName} name
+   * @param {(page: PageColumns) => Cursor} openCursor
    * @param {number[]} ranks ascending
    * @param {(cursor: Cursor, index: number) => unknown} visitRow
    */
-  async #visitEntries(name, openCursor, ranks, visitRow) {
-    const groups = this.segments.map((segment) => ({
-      segment,
-      indexes: /** @type {number[]} */ ([]),
-      positions: /** @type {number[]} */ ([]),
-    }));
+  #visitEntries(name, openCursor, ranks, visitRow) {
+    /** @typedef {{segment: StoredSegment, page: number, indexes: number[], positions: number[]}} PageRows */
+    const pages = /** @type {PageRows[]} */ ([]);
+    const lastPages = /** @type {PageRows[]} */ ([]);
     ranks.forEach((rank, position) => {
-      const { segmentIndex, index } = this.locateRank(rank);
-      groups[segmentIndex]?.indexes.push(index);
-      groups[segmentIndex]?.positions.push(position);
+      const { segment, segmentIndex, index } = this.locateRank(rank);
+      const page = Math.floor(index / PAGE_ROWS);
+      let rows = lastPages[segmentIndex];
+      if (rows?.page !== page)
+        pages.push(
+          (rows = lastPages[segmentIndex] = { segment, page, indexes: [], positions: [] }),
+        );
+      rows.indexes.push(index % PAGE_ROWS);
+      rows.positions.push(position);
     });
-    await Promise.all(
-      groups.map(async ({ segment, indexes, positions }) => {
-        if (indexes.length === 0) return;
-        const value = await this.#cache.loadValue(segment, name);
-        const cursor = openCursor(value);
-        seekRows(value, cursor, indexes, (each) => visitRow(cursor, positions[each] ?? 0));
+    return Promise.all(
+      pages.map(async ({ segment, page, indexes, positions }) => {
+        const cursor = openCursor(await this.#cache.loadPage(segment, name, page));
+        for (let each = 0, nextIndex = 0; each < indexes.length; each++) {
+          for (const index = indexes[each] ?? 0; nextIndex <= index; nextIndex++) cursor.readNext();
+          visitRow(cursor, positions[each] ?? 0);
+        }
       }),
     );
-  }
-}
-
-/**
- * Copies the keys of those of `rows` that one segment has.
- * @param {Float64Array} keys
- * @param {Uint16Array | Uint32Array} slots
- * @param {number} firstSlot
- * @param {Uint32Array} rows
- * @param {number} firstRow
- * @param {Float64Array} target
- */
-function copyKeys(keys, slots, firstSlot, rows, firstRow, target) {
-  for (let index = 0; index < rows.length; index++) {
-    const rank = (rows[index] ?? 0) - firstRow;
-    const offset = (slots.length > 0 ? (slots[rank] ?? 0) : rank) - firstSlot;
-    if (offset >= 0 && offset < keys.length) target[index] = keys[offset] ?? 0;
   }
 }

@@ -137,17 +137,18 @@ export class StoredTree {
   }
 
   /**
-   * Resolves to the key `name` of each of `rows`; see row-segment.js.
-   * @param {string} name
+   * Calls `action` for each block with the ranks of `rows` in it, and the index of the first.
    * @param {Uint32Array} rows ascending
+   * @param {(block: StoredBlock, ranks: number[], start: number) => unknown} action
    */
-  async readKeys(name, rows) {
-    const keys = new Float64Array(rows.length);
-    await this.mapBlocks((block, { firstRow, endRow }) => {
-      const [start, end] = [countBelow(rows, firstRow), countBelow(rows, endRow)];
-      return block.readKeys(name, rows.subarray(start, end), firstRow, keys.subarray(start, end));
+  mapRanks(rows, action) {
+    return this.mapBlocks((block, { firstRow, endRow }) => {
+      const start = countBelow(rows, firstRow);
+      const ranks = [];
+      for (let index = start; index < rows.length && (rows[index] ?? 0) < endRow; index++)
+        ranks.push((rows[index] ?? 0) - firstRow);
+      return action(block, ranks, start);
     }, rows);
-    return keys;
   }
 
   /**
@@ -156,16 +157,11 @@ export class StoredTree {
    */
   async readRows(rows) {
     const listed = new Array(rows.length);
-    await this.mapBlocks(async (block, { firstRow, endRow }) => {
-      const start = countBelow(rows, firstRow);
-      const ranks = Array.from(
-        rows.subarray(start, countBelow(rows, endRow)),
-        (row) => row - firstRow,
-      );
+    await this.mapRanks(rows, async (block, ranks, start) => {
       (await block.readRows(ranks)).forEach((stored, index) => {
         listed[start + index] = { ...stored, row: rows[start + index] };
       });
-    }, rows);
+    });
     return listed;
   }
 

@@ -63,6 +63,24 @@ export function viewSection({ buffer, byteOffset, length }, index, type) {
   return new type(buffer, offset, (words[2 + index] ?? 0) / type.BYTES_PER_ELEMENT);
 }
 
+/**
+ * Returns `count` sections as bytes, from the section `start` on.
+ * @param {StoredValue} value
+ * @param {number} start
+ * @param {number} count
+ */
+export function viewSections({ buffer, byteOffset, length }, start, count) {
+  const words = new Int32Array(buffer, byteOffset, length / 4);
+  const sections = [];
+  let offset = byteOffset + alignLength(4 * (2 + (words[1] ?? 0)));
+  for (let index = 0; index < start + count; index++) {
+    const byteCount = words[2 + index] ?? 0;
+    if (index >= start) sections.push(new Uint8Array(buffer, offset, byteCount));
+    offset += alignLength(byteCount);
+  }
+  return sections;
+}
+
 /** @param {number} length */
 function alignLength(length) {
   return Math.ceil(length / ALIGNMENT) * ALIGNMENT;

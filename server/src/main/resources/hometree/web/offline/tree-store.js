@@ -7,6 +7,7 @@ import {
   compactPacks,
   deleteValue,
   findPackedValue,
+  findUnpackedValue,
   loadPackedKeys,
   readPacks,
   readStoredValue,
@@ -32,6 +33,11 @@ let hasSparsePacks = false;
 const store = {
   readValue: readStoredValue,
   findIndex: findPackedValue,
+  hasIndex: async (key) => (await loadPackedKeys()).has(key),
+  findRecord: findUnpackedValue,
+  async deleteRecords(prefix) {
+    await deleteValues("chunks", [IDBKeyRange.bound([prefix], [prefix, []])]);
+  },
   async writeValues(values, inventory) {
     const text = JSON.stringify(inventory);
     await writeValues(values, (chunks) => chunks.put(text, INVENTORY_KEY));

@@ -4,11 +4,13 @@ import { decodeText } from "./byte-reader.js";
 import { inflateValue } from "./compressed-value.js";
 import { isIntact, packSections, sealValue, viewSection } from "./stored-value.js";
 
-const MAX_CACHED_BYTES = 72 << 20;
+const MAX_CACHED_BYTES = 32 << 20;
 const MAX_BUNDLE_BYTES = 16 << 10;
 const BUNDLE = "bundle";
 const COMPRESSED_NAMES = ["names", "entries"];
 const INDEX_PREFIX = "index.";
+/** An empty index, which says that each page of its segment is also stored by itself. */
+export const PAGES_MARKER = "pages";
 /** The first listing after a sync reads these values of every new part. */
 const PRELOADED_NAMES = ["bytes", "parents"];
 
@@ -18,6 +20,14 @@ const PRELOADED_NAMES = ["bytes", "parents"];
  */
 export function formatIndexKey({ id }, name) {
   return `${id} ${INDEX_PREFIX}${name}`;
+}
+
+/**
+ * @param {StoredPart} segment
+ * @param {number} page
+ */
+export function formatPageKey(segment, page) {
+  return formatIndexKey(segment, `page${page}`);
 }
 
 /** @param {string} key */
@@ -127,6 +137,21 @@ export class ValueCache {
       if (value) await this.store.reportDamage(key);
       return deriveIndex();
     });
+  }
+
+  /**
+   * Resolves to a result of `packPage`, or to null unless that is stored and intact.
+   * @param {StoredPart} segment
+   * @param {number} page
+   */
+  async findPage(segment, page) {
+    if (!(await this.store.hasIndex(formatIndexKey(segment, PAGES_MARKER)))) return null;
+    const key = formatPageKey(segment, page);
+    const value = await this.#loadKey(key, async () => {
+      const stored = await this.store.findRecord(key);
+      return stored && isIntact(stored) ? stored : new Uint8Array(0);
+    });
+    return value.length > 0 ? value : null;
   }
 
   /**

@@ -160,6 +160,14 @@ export async function findPackedValue(key) {
 }
 
 /**
+ * Resolves to a value that is in no pack, or to undefined.
+ * @param {IDBValidKey} key
+ */
+export async function findUnpackedValue(key) {
+  return viewBuffer(await readRecord(key));
+}
+
+/**
  * @param {unknown} buffer
  * @param {number[]} range by default, all
  */

@@ -26,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.time.YearMonth;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -124,6 +125,41 @@ class StoredTreePropertyTest {
                 : page.runCommand("listStoredIds", Map.of())) {
           assertThat(view.resolveId(id.asText()).id()).isEqualTo(id.asText());
         }
+      }
+    }
+  }
+
+  @Test
+  void largeResultsAreExactAtTheBoundsOfIndexWords() throws IOException {
+    random.setSeed(1);
+    RandomTree tree = new RandomTree(random, 10);
+    tree.addBoundaryFiles(25_000, Instant.parse("2020-01-01T00:00:00Z").toEpochMilli());
+    try (PageProcess page = new PageProcess()) {
+      for (int step = 0; step < 3; step++) {
+        TreeReader view = tree.openView(List.of());
+        PartIndex index = new PartIndex(view.getRecordSource(), null);
+        page.syncTree(request -> encodeDelta(index, request, false));
+        for (String bound :
+            List.of(
+                "size:>=4GiB",
+                "size:<4GiB",
+                "size:4GiB",
+                "size:3.5GiB..4.5GiB",
+                "modified:2020-02",
+                "modified:2020-02-29",
+                "taken:>2020-01-31",
+                "size:>0")) {
+          String rule = bound + " show:copies clutter:include";
+          Page<Entry> first =
+              view.search(rule, PageRequest.ofFirst(SortKey.NAME, false, MAX_PAGE_SIZE));
+          assertThat(first.entries()).as(rule).isNotEmpty();
+          assertMonths(page, "rule", rule, view.countMatchingMonths(rule));
+          for (int count = 0; count < 6; count++) {
+            PageRequest request = createRequest(first.entries());
+            assertPage(page, "rule", rule, request, view.search(rule, request));
+          }
+        }
+        tree.changeFiles(2000);
       }
     }
   }

@@ -4,21 +4,28 @@ import { createInterface } from "node:readline";
 
 const loadModule = (name) => import(new URL(`${name}.js`, process.argv[2]));
 const { fetchDelta, listStoredParts } = await loadModule("tree-delta");
-const { ValueCache, DamagedTreeError } = await loadModule("value-cache");
+const { ValueCache, DamagedTreeError, PAGES_MARKER, formatIndexKey, formatPageKey } = await loadModule("value-cache");
 const { StoredTree } = await loadModule("stored-tree");
 const { TreeView } = await loadModule("tree-view");
 const { readListingPage } = await loadModule("listing-page");
 const { UnsupportedRuleError } = await loadModule("rule-parser");
 const { interpretSearch } = await loadModule("../core/search-words");
-const { openNumbers, seekRows } = await loadModule("row-segment");
+const { openNumbers, slicePage } = await loadModule("row-segment");
+const { sealValue } = await loadModule("stored-value");
+const { PAGE_ROWS } = await loadModule("row-cursor");
+const { PARTITION_COUNT, buildPartitions, createHeader } = await loadModule("name-index");
 
 const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
-const values = new Map();
+const [values, nameValues] = [new Map(), new Map()];
+let syncCount = 0;
 let inventoryText = JSON.stringify({ vectors: {}, parts: {} });
 let [tree, view] = [null, null];
 const cache = new ValueCache({
   readValue: async (key) => values.get(key),
   findIndex: async (key) => values.get(key),
+  hasIndex: async (key) => values.has(key),
+  findRecord: async (key) => values.get(key) ?? nameValues.get(key[1]),
+  deleteRecords: async () => nameValues.clear(),
   async writeValues(newValues, inventory) {
     newValues.forEach((value, key) => values.set(key, value));
     inventoryText = JSON.stringify(inventory);
@@ -36,6 +43,22 @@ async function sendRequest(request) {
       controller.close();
     },
   });
+}
+
+/** In turn, the name index is absent, current, older than the tree, replaced, and damaged. Pages are stored with it. */
+async function changeIndexes() {
+  const step = syncCount++ % 6;
+  if (step === 5) nameValues.forEach((value, number) => number % 2 === 0 && value[value.length - 1]++);
+  if (step !== 1 && step !== 4) return;
+  const segments = tree.ranges.flatMap(({ part }) => part.segments);
+  const built = await buildPartitions(createHeader(segments), PARTITION_COUNT, segments, tree.cache);
+  built.forEach((value, [, number]) => nameValues.set(number, value));
+  for (const segment of segments) {
+    // The last page of a longer segment is missing, as after damage.
+    const pages = await tree.cache.computePages(segment);
+    pages.slice(0, Math.max(1, pages.length - 1)).forEach((value, page) => values.set(formatPageKey(segment, page), sealValue(value)));
+    values.set(formatIndexKey(segment, PAGES_MARKER), new Uint8Array(0));
+  }
 }
 
 async function describeEntry(location) {
@@ -56,6 +79,7 @@ const commands = {
     for (const key of values.keys()) usedIds.has(key.split(" ")[0]) || values.delete(key);
     tree = await StoredTree.open(cache, inventory, tree);
     view = await TreeView.open(tree, []);
+    await changeIndexes();
     return true;
   },
   async queue({ requests }) {
@@ -85,9 +109,11 @@ const commands = {
   async listStoredIds() {
     const ids = [];
     for (const segment of tree.ranges.flatMap(({ part }) => part.segments)) {
-      const value = await cache.readValue(segment, "numbers");
-      const cursor = openNumbers(value);
-      seekRows(value, cursor, [...Array(segment.rowCount).keys()], () => ids.push(cursor.getRow().id));
+      for (let index = 0, cursor; index < segment.rowCount; index++) {
+        if (index % PAGE_ROWS === 0) cursor = openNumbers(slicePage(await cache.readValue(segment, "numbers"), "numbers", index / PAGE_ROWS));
+        cursor.readNext();
+        ids.push(cursor.getRow().id);
+      }
     }
     return ids;
   },

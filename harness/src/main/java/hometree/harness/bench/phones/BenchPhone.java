@@ -137,6 +137,11 @@ final class BenchPhone implements AutoCloseable {
     }
   }
 
+  /** Returns the milliseconds until the page has done what it does while it is idle. */
+  long writeIndexes() {
+    return evaluateNumber("probe.timeIndexWrites()");
+  }
+
   long readStoredBytes() {
     return evaluateNumber("navigator.storage.estimate().then(({ usage }) => usage)");
   }

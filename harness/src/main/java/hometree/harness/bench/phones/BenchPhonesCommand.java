@@ -36,6 +36,7 @@ public final class BenchPhonesCommand implements Callable<Integer> {
     BACKLOG,
     EDIT,
     TABLET,
+    CRAWL,
     OFFLINE;
 
     @Override
@@ -109,6 +110,7 @@ public final class BenchPhonesCommand implements Callable<Integer> {
               case BACKLOG -> rounds.measureBacklog();
               case EDIT -> rounds.measureEdits();
               case TABLET -> rounds.measureEditsBesideTablet(browsers.getLast());
+              case CRAWL -> rounds.measureEditsDuringCrawl();
               case OFFLINE -> rounds.measureOfflineReads();
             };
         double loadAverage = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The computers behind the phones: a NAS on two cores with half of the files, a laptop, and a
@@ -39,15 +40,18 @@ final class PhoneHousehold implements AutoCloseable {
   static final int WATCHED_FILE = 1;
   static final int BUSY_FILE = 2;
   private static final int MAX_EDITS_PER_REQUEST = 10_000;
+  private static final int SLOW_CRAWL_SECONDS = 3600;
 
   final DeviceProcess nas;
   final DeviceProcess laptop;
+  private final Path directory;
   private final LocalHousehold household;
   private final SyntheticVolume laptopVolume;
   private final List<String> stableFileIds;
 
   /** Reuses the devices that {@code directory} has. {@code prefix} precedes each command. */
   PhoneHousehold(PhoneSettings settings, Path directory, List<String> prefix) {
+    this.directory = directory;
     boolean isNew = !Files.exists(directory.resolve("nas"));
     List<Integer> cpus = ProcessUsage.listAllowedCpus().reversed();
     household =
@@ -146,6 +150,16 @@ final class PhoneHousehold implements AutoCloseable {
     return writeMarker(laptop);
   }
 
+  /** Adds a volume whose crawl takes the NAS an hour. Returns an action that removes it again. */
+  Runnable startSlowCrawl(int fileCount) {
+    String name = "crawl-" + System.currentTimeMillis();
+    SyntheticVolume volume =
+        SyntheticVolume.openOrCreate(directory.resolve(name), VolumeSpec.ofSize(4, fileCount));
+    volume.denyReads().limitCrawlSpeed(Math.ceilDiv(fileCount, SLOW_CRAWL_SECONDS));
+    getClient().addVolume(volume.getDirectory(), name);
+    return () -> sendRequest("DELETE", "/v1/volumes?volume=" + name, null);
+  }
+
   /** Returns the path of the laptop's newest directory. */
   String getNewestDirectory() {
     int index = laptopVolume.getModel().getDirectoryCount() - 1;
@@ -162,7 +176,7 @@ final class PhoneHousehold implements AutoCloseable {
     household.close();
   }
 
-  private ApiResponse sendRequest(String method, String path, Object body) {
+  private ApiResponse sendRequest(String method, String path, @Nullable Object body) {
     return getClient().sendRequest(method, path, body).requireSuccess();
   }
 

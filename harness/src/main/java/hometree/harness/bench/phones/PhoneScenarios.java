@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Concurrency;
 import hometree.harness.HarnessException;
 import hometree.harness.Json;
+import hometree.harness.client.ApiClient;
 import hometree.harness.client.Edit;
 import hometree.harness.client.Entry;
 import hometree.harness.client.PageQuery;
@@ -209,6 +210,25 @@ final class PhoneScenarios {
     return result;
   }
 
+  /**
+   * Times the laptop's tags before and while the NAS crawls a new volume at a cold disk's speed.
+   */
+  ObjectNode measureEditsDuringCrawl() {
+    household.waitUntilQuiet();
+    openPages(WATCHED_PATH);
+    ApiClient laptop = household.laptop.getClient();
+    ObjectNode result = Json.createObject();
+    result.set("before_ms", Json.toTree(timeEdits(laptop, settings.editCount)));
+    long fileCount = household.getClient().getStatus().fileCount();
+    long startMillis = System.currentTimeMillis();
+    Runnable removeVolume = household.startSlowCrawl(settings.fileCount / 2);
+    result.set("ms", Json.toTree(timeEdits(laptop, settings.editCount)));
+    result.put("crawled_files", household.getClient().getStatus().fileCount() - fileCount);
+    result.put("crawl_ms", System.currentTimeMillis() - startMillis);
+    removeVolume.run();
+    return result;
+  }
+
   /** Times the first phone's reads after a restart of its browser, while the NAS is stopped. */
   ObjectNode measureOfflineReads() {
     household.waitUntilQuiet();
@@ -218,12 +238,33 @@ final class PhoneScenarios {
       pages.addQuery(Map.of("path", StandardFolders.ALL_PHOTOS, "sort", sort));
     }
     pages.addQuery(Map.of("path", StandardFolders.PHOTOS_2019, "sort", "modified"));
+    pages.addQuery(
+        Map.of(
+            "path",
+            StandardFolders.ALL_PHOTOS,
+            "sort",
+            "taken",
+            "order",
+            "desc",
+            "months",
+            "true",
+            "directories_first",
+            "true"));
+    pages.addQuery(
+        Map.of(
+            "path",
+            StandardFolders.ALL_PHOTOS,
+            "sort",
+            "taken",
+            "offset",
+            Integer.toString(settings.fileCount / 3)));
     pages.addQuery(Map.of("path", household.getNewestDirectory()));
     pages.addQuery(Map.of("rule", "img_1234"));
     pages.addQuery(Map.of("rule", "invoice"));
     household.nas.stop();
     BenchPhone phone = phones.getFirst();
     ObjectNode result = Json.createObject();
+    result.put("indexing_ms", phone.writeIndexes());
     result.put("launch_ms", phone.launchPage(StandardFolders.RECENT_WORK));
     pages
         .checkPhone(phone)
@@ -285,6 +326,10 @@ final class PhoneScenarios {
   }
 
   private List<Long> timeEdits(int editCount) {
+    return timeEdits(household.getClient(), editCount);
+  }
+
+  private List<Long> timeEdits(ApiClient writer, int editCount) {
     String id = household.getFileId(WATCHED_FILE);
     List<Long> latencies = new ArrayList<>();
     for (int index = 0; index < editCount; index++) {
@@ -292,11 +337,11 @@ final class PhoneScenarios {
       String tag = "0" + System.nanoTime();
       phones.forEach(phone -> phone.startWait("waitForText", "main", tag));
       long startMillis = System.currentTimeMillis();
-      household.getClient().applyEdit(Edit.addTag(id, tag));
+      writer.applyEdit(Edit.addTag(id, tag));
       latencies.add(
           Concurrency.mapInParallel(phones, BenchPhone::finishWait).stream().reduce(0L, Math::max)
               - startMillis);
-      household.getClient().applyEdit(Edit.removeTag(id, tag));
+      writer.applyEdit(Edit.removeTag(id, tag));
       Concurrency.sleep(EDIT_INTERVAL);
     }
     return latencies;

@@ -53,6 +53,12 @@ window.probe = {
     });
   },
 
+  async timeIndexWrites() {
+    const startMillis = performance.now();
+    await (await this.loadModule("offline/index-writer.js")).writeIndexes();
+    return Math.round(performance.now() - startMillis);
+  },
+
   async timeRead(operation, query) {
     const startMillis = performance.now();
     const page = await this.readStored(operation, query);
