@@ -31,7 +31,7 @@ record EditWriter(BaselineTable baselines, AttachedDisks disks) {
         case Edit.Creation creation -> {
           reservedSlots.add(creation.baselineSlot());
           createdIds.add(createRecord(transaction, creation));
-          links.addEntry(createdIds.getLast(), creation.entry().status());
+          links.addNewEntry(createdIds.getLast(), creation.entry().status());
         }
         case Edit.Update update -> {
           links.addEntry(update.id(), update.entry().status());

@@ -39,6 +39,13 @@ final class HardLinkWriter {
     this.disks = disks;
   }
 
+  /** As {@link #addEntry}, for a record that has no baseline yet. */
+  void addNewEntry(Id id, FileStatus status) {
+    if (status.type() == RecordType.FILE) {
+      changedFiles.add(new ChangedFile(id, status, /* wasLinked= */ false));
+    }
+  }
+
   /** Must be called before the baseline of {@code id} is replaced. */
   void addEntry(Id id, FileStatus status) {
     if (status.type() != RecordType.FILE) {
