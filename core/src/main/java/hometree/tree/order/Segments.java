@@ -120,12 +120,15 @@ public final class Segments {
     int completeCount = rowCount >>> segmentShift;
     int sealedCount = (int) Math.min(completeCount, (long) getSealedCount() + maxCount);
     columns.extendTo(rowCount);
-    // A complete tier comes before its segments, which then need no tables of their own.
-    int tierShift = shared.tierTables.rangeShift;
-    int tierCount =
-        Math.min(
-            rowCount >>> tierShift, Math.ceilDiv(sealedCount, 1 << (tierShift - segmentShift)));
-    shared.tierTables.getColumn().sealSegments(tierCount, columns.getExecutor());
+    // The tables of names run ahead: they cost little, and spare each page two scans. A complete
+    // tier comes before its segments, which then need no tables of their own.
+    SegmentColumn tiers = shared.tierTables.getColumn();
+    int completeTierCount = rowCount >>> shared.tierTables.rangeShift;
+    int tierCount = (int) Math.min(completeTierCount, (long) tiers.getSealedCount() + maxCount);
+    tiers.sealSegments(tierCount, columns.getExecutor());
+    if (tierCount == completeTierCount) {
+      shared.segmentTables.getColumn().sealSegments(completeCount, columns.getExecutor());
+    }
     listColumns().forEach(column -> column.sealSegments(sealedCount, columns.getExecutor()));
     return sealedCount == completeCount;
   }
