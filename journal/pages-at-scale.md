@@ -45,4 +45,14 @@ No function has more than a seventh. A page reads about 14 columns of 200 scatte
 A rule on names that no trigram excludes must read 60 MB of names, about 6 ms at 10 GB/s on one core; `img` takes seven times that, because it also folds and matches them.
 Dropping the check of blocks would gain a sixth, and was rejected: damage could then misplace an entry.
 
-**Still missed.** A page at an offset counts members in every segment, and a common word reads every segment, so both grow with the tree. The first page of a folder after a start evaluates its rule, which takes seconds at 30 million files on a busy device.
+## Just after a crawl
+
+On a small device, the p99 of the pages 10 to 20 s after a first crawl had risen from 28 and 50 ms to 110 and 112. Three quarters of their samples scanned segments that were not sealed yet.
+A browsing client made the device busy, so sealing paused for three quarters of the time, while a checkpoint ran without pauses. Two changes followed:
+
+- Sealing no longer pauses once bulk work has ended for 1 s, and the sums of `du` wait for it.
+- The tables of names are sealed ahead of the other indexes. Scans for clashing names were half of those samples.
+
+## What remains
+
+A page at an offset counts members in every segment, and a common word reads every segment, so both grow with the tree. The first page of a folder after a start evaluates its rule, which takes seconds at 30 million files on a busy device.

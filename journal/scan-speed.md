@@ -127,3 +127,9 @@ The crawl then took 12.9 to 14.0 CPU-seconds and the rescan 5.3 to 5.6, in three
 | Comparing the inode log with the baselines, before the pass and on the deciding thread | 4% |
 
 The two checks each fix a wrong answer, so they stay.
+
+A crawl is bound by the apply thread, for which the deciding thread waits 58% of the time. A quarter of that thread's time is encoding and a quarter the store's two syncs. Since `54846531` it also looks for hard links, which took 17% with its waits for the baselines' lock.
+A new file no longer looks up a former baseline, which was a third of that. Holding the lock for a whole batch was rejected, because the search also locks other volumes' baselines.
+
+**Deletions.** Telling an exclusion from a deletion loaded the ignore rules of every ancestor for each missing file. A start after 150,000 deletions took 24 CPU-seconds, and three quarters of the deciding thread's time went to those rules.
+They are now loaded once for a directory's batch. `LargeDirectoryTest` counted 1.85 million status reads before, and allows 300,000.

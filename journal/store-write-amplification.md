@@ -33,6 +33,8 @@ With both changes, which were not measured apart, the NAS of `bench t6 --devices
 | Its first checkpoint, of 344 MB | 15.6 |
 | Its first compaction | **18.0** (25.5 before) |
 
+In a household of three, with the larger index of [pages-at-scale.md](pages-at-scale.md), the NAS had written 19.3 GB at 30 million files after the same jobs, and 1.75 and 1.91 GB in two runs at 3 million: **10 to 11 times as much for 10 times the files**.
+
 ## Incremental checkpoints were not built
 
 A chunk codes IDs as ordinals in its manifest's table of streams and refers to hashes in earlier chunks, so reusing one changes the transfer protocol. [`experiments/checkpoint-parts`](../experiments/checkpoint-parts) counts what that could save:

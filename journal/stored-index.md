@@ -69,6 +69,14 @@ The script then took the compaction's sorting for idleness and called `verify`, 
 
 `verify` now compares one range of subjects at a time, with as many records as a 64th of the heap has bytes. It decodes the store once per range, so a small device takes longer instead of failing.
 
+The script was then run unchanged on a household of three with 30 million files, once for each row. Each start was followed by 81 to 105 random pages, all equal to the NAS's, and `verify` found nothing.
+
+| Device | Kills during an image, a checkpoint, a compaction | `verify`, on a busy machine |
+|---|---|---|
+| 256 MB and 2 cores, while the household compared files | 2, 2, 2 | About 11 minutes |
+| 2 GB and 4 cores, while the household compared files | None: no job started within the script's 30 s | Under 4 minutes |
+| The same, after the synthetic files had been made unreadable | 2, 2, 2 | Not timed |
+
 ## Deleted files
 
 **Problem.** A deleted file kept 45 to 90 bytes on every device.
