@@ -1,13 +1,13 @@
-# `doctor` sometimes crashed under Wine
+# `doctor` sometimes crashes under Wine (open)
 
-**Found by** `WindowsIT.doctorPasses`, three times.
+**Found by** `WindowsIT.doctorPasses`, once in version 0.2.0 and once since.
 
 **Symptom.** Exit status 255. In a loop on a loaded machine, 1 of 72 runs ended with an access violation at `ntdll.dll+0x2a1b2`, after the last check and so while the two temporary devices closed.
+The JVM's error report crashed at the same address, which suggests a corrupt heap.
 
-**Wrong guesses.** `WindowsWatcher` and `RocksKeyValueStore` were suspected. Three runs with Wine's heap checks (`WINEDEBUG=warn+heap`) reported nothing.
+**Cause.** Not found.
 
-**Cause.** That instruction unlinks a free block in `RtlAllocateHeap`, so something had written the first 8 bytes of freed memory, as the completion of a cancelled request does.
-A program without any code of hometree, which opens a `Selector`, selects on another thread and closes it, crashed at the same address within its first ten iterations, in 3 of 3 runs under Wine 8.
-With the JDK's older `WindowsSelectorProvider` it ran about 1,400 iterations, also in 3 of 3. Presumably Wine completes the default provider's cancelled poll after the JDK has freed it.
+**Attempts.** Three runs with Wine's heap checks (`WINEDEBUG=warn+heap`) reported nothing, so it is a race. By reading, `WindowsWatcher` waits for its cancelled request before it frees the buffer,
+and `RocksKeyValueStore` closes under its lock. The JDK's selectors, which close with pending requests, were not examined.
 
-**Fix.** The tests use the older provider under Wine. The product is unchanged, so the default provider, which real Windows uses, is no longer exercised there.
+**Test.** None shows it reliably.

@@ -199,8 +199,6 @@ final class WineMachine implements AutoCloseable {
         "-Xmx256m -XX:TieredStopAtLevel=1 -XX:+IgnoreUnrecognizedVMOptions"
             // Linux verifies the same classes, and class loading dominates each command here.
             + " -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote -XX:-PrintWarnings"
-            // Under Wine 8, closing the default selector corrupts the heap of any Java program.
-            + " -Djava.nio.channels.spi.SelectorProvider=sun.nio.ch.WindowsSelectorProvider"
             + " -Djava.net.preferIPv4Stack=true -Djava.security.properties=C:\\java.security");
     return builder.directory(resolvePath("").toFile());
   }
