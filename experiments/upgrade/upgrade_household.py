@@ -343,6 +343,8 @@ class UpgradeScenario:
         time.sleep(QUIET_PERIOD_S)
         # Chromium checks for a new service worker only after loading a URL that opens no event stream.
         phone.load_page("v1/status")
+        time.sleep(QUIET_PERIOD_S)
+        phone.load_page("main.css")  # Unlike a response of the API, it may read the caches, and it starts no sync.
         served_script = send_lan_request(phone.proxy.target_port, self.limited_token, "GET", "/main.js")[1].decode()
         wait_until(lambda: phone.run_script(IS_CACHED_SCRIPT, phone.page_url + "main.js", served_script), 120)
         time.sleep(10)
