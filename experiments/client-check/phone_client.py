@@ -75,6 +75,8 @@ return isReady() ? files : null;
 
 
 class PhoneClient:
+    CURRENT_STATE = "Up to date"
+
     def __init__(self, recorder: Recorder, name: str, root: Path, paired: Member, lan_ports: dict[str, int]) -> None:
         self.recorder, self.name, self.steps, self.note_numbers = recorder, name, itertools.count(), itertools.count()
         self.browser = Phone(root / name, paired.device, lan_ports[paired.name])
@@ -214,7 +216,7 @@ class PhoneClient:
         def is_ready() -> bool:
             self.waive_lost_changes()
             event["texts"] = self.run_script(0, "return ['#sync-state', '#readiness h2', '#banner'].map(getText)")
-            return event["texts"][:2] == ["Up to date", "Ready for your trip"]
+            return event["texts"][:2] == [self.CURRENT_STATE, "Ready for your trip"]
 
         with self.recorder.record_event("convergence", client=self.name) as event:
             event["is_converged"] = wait_until(lambda: is_ready() and not time.sleep(5) and is_ready())
@@ -239,6 +241,9 @@ class PhoneClient:
 
 class LimitedPhoneClient(PhoneClient):
     """It only syncs, while entries enter and leave its folders."""
+
+    # Its status has no peers, so it cannot claim that the household is up to date.
+    CURRENT_STATE = "Connected"
 
     def run_step(self, generator: random.Random) -> None:
         if not self.is_killed and generator.random() < 0.1:
