@@ -8,10 +8,13 @@ import com.offbynull.portmapper.gateways.process.internalmessages.KillProcessReq
 import com.offbynull.portmapper.mapper.MappedPort;
 import com.offbynull.portmapper.mapper.PortMapper;
 import com.offbynull.portmapper.mapper.PortType;
+import com.offbynull.portmapper.mappers.pcp.PcpPortMapper;
+import com.offbynull.portmapper.mappers.upnpigd.FirewallUpnpIgdPortMapper;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +43,7 @@ final class RouterSession implements AutoCloseable {
       try {
         MappedPort mapped =
             previous != null
-                ? mapper.refreshPort(previous, LIFETIME.toSeconds())
+                ? renewMapping(mapper, previous)
                 : mapper.mapPort(port.type(), port.number(), port.number(), LIFETIME.toSeconds());
         mappers = List.of(mapper);
         mappings.put(port, mapped);
@@ -77,12 +80,26 @@ final class RouterSession implements AutoCloseable {
     network.getBus().send(new KillNetworkRequest());
   }
 
+  private static MappedPort renewMapping(PortMapper mapper, MappedPort mapping)
+      throws InterruptedException {
+    // The library renews with a new nonce, which a PCP server must refuse while the mapping exists.
+    if (mapper instanceof PcpPortMapper) {
+      mapper.unmapPort(mapping);
+    }
+    return mapper.refreshPort(mapping, LIFETIME.toSeconds());
+  }
+
+  /**
+   * PCP comes last, because it refuses a restarted device until the earlier mapping has expired.
+   */
   private List<PortMapper> discoverMappers() throws IOException, InterruptedException {
     ProcessGateway processes = ProcessGateway.create();
     try {
       List<PortMapper> found =
           PortMapperFactory.discover(network.getBus(), processes.getBus()).stream()
               .filter(mapper -> mapper.getSourceAddress() instanceof Inet4Address)
+              .filter(mapper -> !(mapper instanceof FirewallUpnpIgdPortMapper)) // Only for IPv6.
+              .sorted(Comparator.comparing(PcpPortMapper.class::isInstance))
               .toList();
       if (found.isEmpty()) {
         throw new IOException("no router answers UPnP, NAT-PMP or PCP");
