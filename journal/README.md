@@ -42,6 +42,7 @@ Each file records one design decision: the problem, every option with its number
 - [Routes below TLS](routes.md)
 - [The mount](mount.md)
 - [The relay](relay.md)
+- [Many small files over a long path](small-files.md)
 - [Thread priorities](thread-priorities.md)
 - [Thumbnails: which decoder, and how it gets its input](thumbnails.md)
 - [Which failed reads the checker accepts](read-failures.md)

@@ -9,6 +9,7 @@ import argparse
 import concurrent.futures
 import json
 import os
+import random
 import signal
 import socket
 import statistics
@@ -113,6 +114,40 @@ def measure_reads(internet: Internet, owner: Device, laptop: Device, megabytes: 
     }
 
 
+def measure_small_files(internet: Internet, owner: Device, laptop: Device, file_count: int) -> dict:
+    """Copies files of 0.5 to 20 KB with `get`, while the owner's edits are timed, and then with rsync's daemon."""
+    root = internet.fixture.root
+    for index in range(file_count):
+        (directory := root / "documents" / str(index // 200)).mkdir(parents=True, exist_ok=True)
+        (directory / str(index)).write_bytes(os.urandom(int(500 * 40 ** random.random())))
+    owner.add_volume(root / "documents")
+    require_condition("the scan has ended", lambda: not owner.get_status()["scanning"])
+    wait_for_convergence(owner, laptop)
+    edit_delays_s, start_time = [], time.monotonic()
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        copying = executor.submit(laptop.run_cli, "get", f"/Devices/{owner.name}/documents", root / "copy")
+        while not concurrent.futures.wait([copying], 0.5).done:
+            folder, edit_time = f"/edit{len(edit_delays_s)}", time.monotonic()
+            owner.call_api("PUT", "folders", {"rule": ""}, path=folder)
+            require_condition("the edit arrives", lambda: laptop.send_request("GET", "stat", path=folder)[0] == 200)
+            edit_delays_s.append(time.monotonic() - edit_time)
+        copying.result()
+    get_s = time.monotonic() - start_time
+    run_command("diff", "-r", "-x", ".hometree", root / "documents", root / "copy")
+    (root / "rsyncd.conf").write_text(f"use chroot = no\nuid = 0\n[documents]\npath = {root / 'documents'}\n")
+    daemon = ["rsync", "--daemon", "--no-detach", f"--config={root / 'rsyncd.conf'}", f"--address={PUBLIC_HOST}"]
+    start_helper(internet.fixture, internet.namespace, *daemon)
+    time.sleep(1)
+    start_time = time.monotonic()
+    run_command(*laptop.command_prefix, "rsync", "-a", f"rsync://{PUBLIC_HOST}/documents/", root / "rsync")
+    return {
+        "get_s": round(get_s, 1),
+        "rsync_s": round(time.monotonic() - start_time, 1),
+        "edit_median_s": round(statistics.median(edit_delays_s), 2),
+        "edit_max_s": round(max(edit_delays_s), 2),
+    }
+
+
 def create_files(volume: Path, file_count: int) -> None:
     for index in range(file_count):
         if index % 200 == 0:
@@ -148,7 +183,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("route", choices=["relay", "port"])
     add_link_options(parser)
-    parser.add_argument("--megabytes", type=int, default=40, help="the size of the large file")
+    parser.add_argument("--megabytes", type=int, default=40, help="the size of the large file; 0 omits the reads")
+    parser.add_argument("--small-files", type=int, default=0, help="the number of files to copy beside rsync")
     parser.add_argument("--files", type=int, default=300_000, help="the new files of each backlog")
     parser.add_argument("--rounds", type=int, default=3, help="the number of backlogs")
     arguments = parser.parse_args()
@@ -163,7 +199,9 @@ def main() -> None:
             internet.home.set_rules(forwarded_host="192.168.10.2")
             nas.run_cli("device", "address", "add", "nas", f"{internet.home.public_host}:{away_support.PEER_PORT}")
         laptop = internet.hotel.start_device("laptop", nas, heap_size="1g")
-        for owner in (nas, desktop):
+        if arguments.small_files:
+            print(json.dumps(measure_small_files(internet, nas, laptop, arguments.small_files)), flush=True)
+        for owner in (nas, desktop) if arguments.megabytes else ():
             print(json.dumps(measure_reads(internet, owner, laptop, arguments.megabytes)), flush=True)
         for index in range(arguments.rounds):
             print(json.dumps(measure_backlog(internet, nas, laptop, f"backlog{index}", arguments.files)), flush=True)

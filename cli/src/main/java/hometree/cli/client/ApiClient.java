@@ -47,7 +47,7 @@ public final class ApiClient {
     // The JDK would silently repeat a POST whose response was lost.
     System.setProperty("sun.net.http.retryPost", "false");
     // The mount's parallel lookups would open a new connection beyond the fifth.
-    System.setProperty("http.maxConnections", "16");
+    System.setProperty("http.maxConnections", String.valueOf(DownloadWindow.MAX_COUNT));
   }
 
   /** {@code processToken} authorizes requests, and expires with the process of the device. */

@@ -2,6 +2,7 @@ package hometree.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.cli.client.ApiRequest;
+import hometree.cli.client.DownloadWindow;
 import hometree.cli.client.Entries;
 import hometree.cli.client.RemoteFile;
 import hometree.cli.output.CommandException;
@@ -10,6 +11,7 @@ import hometree.cli.output.Json;
 import hometree.cli.output.OutputFile;
 import hometree.cli.output.ProgressBar;
 import hometree.model.ErrorCode;
+import hometree.runtime.SystemTaskRunner;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -23,6 +25,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -52,9 +57,13 @@ final class GetCommand implements Callable<Integer> {
   @Nullable String revision;
 
   private final Set<Path> plannedTargets = new HashSet<>();
-  private int unavailableCount;
+  private final DownloadWindow window = new DownloadWindow();
+  private final AtomicInteger unavailableCount = new AtomicInteger();
+  private final AtomicInteger refusedCount = new AtomicInteger();
+  private final AtomicInteger copiedCount = new AtomicInteger();
+  private final AtomicLong copiedBytes = new AtomicLong();
+  private final AtomicLong receivedBytes = new AtomicLong();
   private long totalBytes;
-  private long copiedBytes;
 
   private final CommandContext context;
 
@@ -63,7 +72,7 @@ final class GetCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     JsonNode entry = context.getClient().statEntry(path);
     Path target = context.parseLocalPath(destination);
     if (Files.isDirectory(target)) {
@@ -78,44 +87,8 @@ final class GetCommand implements Callable<Integer> {
     List<Download> downloads = new ArrayList<>();
     planDownloads(new Download(Entries.normalizePath(path), entry, target), downloads);
 
-    int refusedCount = 0;
-    int copiedCount = 0;
     try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
-      for (Download download : downloads) {
-        try {
-          if (Entries.isDirectory(download.entry())) {
-            OutputFile.createPrivateDirectory(download.target());
-          } else {
-            copyFile(download, progress);
-            copiedCount++;
-          }
-        } catch (CommandException e) {
-          // A file can be deleted between the listing and its turn.
-          boolean isUnavailable =
-              e.getExitStatus() == CommandException.EXIT_CONTENT_UNAVAILABLE
-                  || e.hasCode(ErrorCode.NOT_FOUND);
-          if (!isUnavailable || downloads.size() == 1) {
-            throw e;
-          }
-          // The files of other devices are still worth copying.
-          reportUnavailable(e);
-        } catch (FileSystemException e) {
-          // The destination's file system may refuse only this name, as exFAT refuses a colon.
-          String message =
-              "cannot save %s as %s: %s"
-                  .formatted(
-                      download.path(),
-                      download.target(),
-                      e instanceof NoSuchFileException
-                          ? "its file system refuses that name, or its directory is gone"
-                          : Formats.formatIoFailure(e));
-          if (downloads.size() == 1 || download.equals(downloads.getFirst())) {
-            throw new CommandException(message);
-          }
-          context.getTerminal().printError(message);
-          refusedCount++;
-        }
-      }
+      runDownloads(downloads, progress);
     }
     downloads.stream()
         .map(download -> download.target().resolveSibling("."))
@@ -125,22 +98,99 @@ final class GetCommand implements Callable<Integer> {
     context.printResult(
         Json.createObject()
             .put("destination", target.toString())
-            .put("file_count", copiedCount)
-            .put("byte_count", copiedBytes)
-            .put("unavailable_count", unavailableCount),
+            .put("file_count", copiedCount.get())
+            .put("byte_count", copiedBytes.get())
+            .put("unavailable_count", unavailableCount.get()),
         "Copied %s (%s) to %s%s"
             .formatted(
-                Formats.formatCount(copiedCount, "file"),
-                Formats.formatSize(copiedBytes),
+                Formats.formatCount(copiedCount.get(), "file"),
+                Formats.formatSize(copiedBytes.get()),
                 target,
-                unavailableCount + refusedCount == 0
+                unavailableCount.get() + refusedCount.get() == 0
                     ? ""
                     : "; could not copy "
-                        + Formats.formatCount(unavailableCount + refusedCount, "file")));
-    if (refusedCount > 0) {
+                        + Formats.formatCount(
+                            unavailableCount.get() + refusedCount.get(), "file")));
+    if (refusedCount.get() > 0) {
       return ExitCode.SOFTWARE;
     }
-    return unavailableCount == 0 ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
+    return unavailableCount.get() == 0 ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
+  }
+
+  /**
+   * Creates the directories in order, and copies the files concurrently until one fails for good.
+   */
+  private void runDownloads(List<Download> downloads, ProgressBar progress)
+      throws IOException, InterruptedException {
+    AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+    try {
+      for (Download download : downloads) {
+        if (Entries.isDirectory(download.entry()) || downloads.size() == 1) {
+          runDownload(download, downloads, progress);
+          continue;
+        }
+        long size = download.entry().path("size").asLong();
+        window.startDownload(size);
+        if (failure.get() != null) {
+          window.endDownload(size);
+          break;
+        }
+        SystemTaskRunner.BLOCKING_EXECUTOR.execute(() -> {
+          try {
+            runDownload(download, downloads, progress);
+          } catch (IOException | RuntimeException e) {
+            failure.compareAndSet(null, e);
+          } finally {
+            window.endDownload(size);
+          }
+        });
+      }
+    } finally {
+      window.awaitDownloads();
+    }
+    if (failure.get() instanceof IOException e) {
+      throw e;
+    }
+    if (failure.get() instanceof RuntimeException e) {
+      throw e;
+    }
+  }
+
+  private void runDownload(Download download, List<Download> downloads, ProgressBar progress)
+      throws IOException {
+    try {
+      if (Entries.isDirectory(download.entry())) {
+        OutputFile.createPrivateDirectory(download.target());
+      } else {
+        copyFile(download, progress);
+        copiedCount.incrementAndGet();
+      }
+    } catch (CommandException e) {
+      // A file can be deleted between the listing and its turn.
+      boolean isUnavailable =
+          e.getExitStatus() == CommandException.EXIT_CONTENT_UNAVAILABLE
+              || e.hasCode(ErrorCode.NOT_FOUND);
+      if (!isUnavailable || downloads.size() == 1) {
+        throw e;
+      }
+      // The files of other devices are still worth copying.
+      reportUnavailable(e);
+    } catch (FileSystemException e) {
+      // The destination's file system may refuse only this name, as exFAT refuses a colon.
+      String message =
+          "cannot save %s as %s: %s"
+              .formatted(
+                  download.path(),
+                  download.target(),
+                  e instanceof NoSuchFileException
+                      ? "its file system refuses that name, or its directory is gone"
+                      : Formats.formatIoFailure(e));
+      if (downloads.size() == 1 || download.equals(downloads.getFirst())) {
+        throw new CommandException(message);
+      }
+      context.getTerminal().printError(message);
+      refusedCount.incrementAndGet();
+    }
   }
 
   /** Lists everything first, so that an existing target is refused before anything is written. */
@@ -192,7 +242,7 @@ final class GetCommand implements Callable<Integer> {
 
   private void reportUnavailable(CommandException failure) {
     context.getTerminal().printError(failure.getMessage());
-    unavailableCount++;
+    unavailableCount.incrementAndGet();
   }
 
   private void copyFile(Download download, ProgressBar progress) throws IOException {
@@ -204,10 +254,16 @@ final class GetCommand implements Callable<Integer> {
         ApiRequest.get("/v1/content")
             .withParameter("id", download.entry().path("id").asText())
             .withParameter("revision", revision);
-    try (RemoteFile file = new RemoteFile(context.getClient(), request, download.path());
+    AtomicLong filePosition = new AtomicLong();
+    try (RemoteFile file = openFile(request, download);
         OutputFile output = new OutputFile(download.target(), file.getPermissions())) {
       file.copyTo(
-          output.getOutput(), position -> showProgress(progress, download, copiedBytes + position));
+          output.getOutput(),
+          position ->
+              showProgress(
+                  progress,
+                  download,
+                  receivedBytes.addAndGet(position - filePosition.getAndSet(position))));
       // The listed time may be that of another revision, and the served one is exact to the second.
       Instant listed = Instant.parse(download.entry().path("modified").asText());
       boolean isListed =
@@ -215,8 +271,15 @@ final class GetCommand implements Callable<Integer> {
               || listed.getEpochSecond() == file.getModified().getEpochSecond();
       output.setModified(isListed ? listed : file.getModified());
       output.publishFile(force);
-      copiedBytes += file.getSize();
+      copiedBytes.addAndGet(file.getSize());
     }
+  }
+
+  private RemoteFile openFile(ApiRequest request, Download download) {
+    long startNanos = System.nanoTime();
+    RemoteFile file = new RemoteFile(context.getClient(), request, download.path());
+    window.recordResponse(System.nanoTime() - startNanos);
+    return file;
   }
 
   private void showProgress(ProgressBar progress, Download download, long byteCount) {

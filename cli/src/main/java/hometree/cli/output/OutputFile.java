@@ -83,7 +83,10 @@ public final class OutputFile implements Closeable {
     if (overwrites) {
       Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
     } else {
-      Files.move(temporary, target);
+      // Its test and its rename are two steps, and two names may differ only in case.
+      synchronized (OutputFile.class) {
+        Files.move(temporary, target);
+      }
     }
   }
 

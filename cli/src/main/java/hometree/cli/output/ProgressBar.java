@@ -19,7 +19,7 @@ public final class ProgressBar implements AutoCloseable {
   }
 
   /** Shows {@code completed} out of {@code total}; a total of zero means that it is unknown. */
-  public void showProgress(long completed, long total, String description) {
+  public synchronized void showProgress(long completed, long total, String description) {
     long now = System.nanoTime();
     if (now - lastDrawNanos < REDRAW_INTERVAL.toNanos()) {
       return;

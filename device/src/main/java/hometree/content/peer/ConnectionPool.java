@@ -37,7 +37,12 @@ public final class ConnectionPool implements AutoCloseable {
 
   private record IdleConnection(PeerConnection connection, Deadline expiry) {}
 
-  private static final int MAX_IDLE_PER_DEVICE = 6;
+  /**
+   * A copy of many small files over a long path uses this many, and a new one takes three round
+   * trips.
+   */
+  private static final int MAX_IDLE_PER_DEVICE = 48;
+
   private static final Duration IDLE_LIFETIME = Protocol.IDLE_TIMEOUT.minusSeconds(10);
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
