@@ -32,7 +32,7 @@ A build that logged every poll of each late read did. With three readers on each
 | Cause | Latest | Fix |
 |---|---|---|
 | **A full queue was taken for a black hole.** It drops large probes and passes small ones. Its delay should have excused that, but a reader that had just started took the queue for the path's round trip | 6.4 s | A full-sized probe is followed by as many bytes in three parts. A queue that drops the first cannot pass all of them, so no baseline is needed |
-| **An owner was excluded after three failed streams, and still awaited** on a fourth that hung, although it had restarted meanwhile | 5.8 s | It is asked again. The failures end the wait within 1.8 s |
+| **An owner was excluded after three failed streams, and still awaited** on a fourth that hung, although it had restarted meanwhile | 5.8 s | It is asked again. Failures end the wait once they have lasted 1.2 s |
 | **In a black hole, small replies kept winning.** The owner and each holder opened the file, stalled, and were asked again, and each open moved the deadline | 3.6 s | A source wins only with a chunk, which its own thread awaits. The read's thread only decides. That deleted the deferred responses and three holder timeouts. One heartbeat a second is full-sized |
 | **No black hole was sought under congestion,** or its verdict had expired | 4.7 s | Each direction is tested, and judged by every device that receives it. A verdict lasts 30 s |
 | **A restored owner's refusal crossed a slow link** | 8.8 s | After 2.4 s the read waits for it to catch up |

@@ -116,7 +116,7 @@ final class SearchPolicy {
     wasFallbackDue = isFallbackDue;
     return pendingAttempts.stream().anyMatch(this::isAwaited)
             || isReconnectionAwaited()
-            || (mayAskOwner && isOwnerCatchingUp && !isOwnerFailing())
+            || (mayAskOwner && !haveOwnersStreamsFailed())
         ? Decision.WAIT
         : Decision.REFUSE;
   }
@@ -224,7 +224,7 @@ final class SearchPolicy {
     if (attempt.getDevice().equals(owner)) {
       return !ownerTimeout.isExceeded()
           && !refusingDevices.contains(owner)
-          && !(isOwnerFailing() && hasTimedOutSince(recentOwnerFailureTimes.getFirst()));
+          && !haveOwnersStreamsFailed();
     }
     return !deadline.getHolderDeadline().hasPassed()
         || (attempt.getStage() == Stage.OPENED
@@ -236,6 +236,12 @@ final class SearchPolicy {
     return wasTransferInterrupted
         && !refusingDevices.contains(owner)
         && !hasTimedOutSince(Duration.ZERO);
+  }
+
+  /** Several streams fail together when their route ends, so their count alone is no verdict. */
+  private boolean haveOwnersStreamsFailed() {
+    return isOwnerFailing()
+        && getAge(recentOwnerFailureTimes.getFirst()).compareTo(Protocol.SILENCE_TIMEOUT) >= 0;
   }
 
   private boolean isOwnerFailing() {

@@ -81,6 +81,7 @@ class SearchPolicySimulationTest {
 
     private final Queue<Event> events =
         new PriorityQueue<>(Comparator.comparingLong(Event::dueMillis));
+    private final List<Attempt> attempts = new ArrayList<>();
     private final Set<Attempt> failedAttempts = new HashSet<>();
     private final ReadDeadline deadline =
         new ReadDeadline(Duration.ZERO, () -> nowMillis * 1_000_000);
@@ -136,6 +137,13 @@ class SearchPolicySimulationTest {
       return false;
     }
 
+    /** Ends the route of all streams at {@code dueMillis}. Later ones take a route that works. */
+    void scheduleRouteChange(long dueMillis) {
+      phases.put(dueMillis, Phase.HEALTHY);
+      schedule(
+          dueMillis, () -> attempts.forEach(each -> scheduleFailure(each, 0, new EOFException())));
+    }
+
     Phase getPhase() {
       return phases.floorEntry(nowMillis).getValue();
     }
@@ -146,6 +154,7 @@ class SearchPolicySimulationTest {
 
     private void startOwnerAttempt(Attempt attempt) {
       ownerAttemptCount++;
+      attempts.add(attempt);
       switch (getPhase()) {
         case HEALTHY -> schedule(1 + random.nextInt(300), () -> answerAttempt(attempt));
         case CONGESTED, BEHIND -> {
@@ -264,6 +273,17 @@ class SearchPolicySimulationTest {
       read.runSearch();
       assertThat(read.isServed).as("seed %d", seed).isTrue();
       assertThat(read.ownerAttemptCount).as("seed %d", seed).isLessThan(20);
+    }
+  }
+
+  @Test
+  void streamsThatEndWithTheirRouteDoNotEndTheRead() {
+    for (int seed = 0; seed < SEED_COUNT / 10; seed++) {
+      Read read = new Read(seed);
+      read.phases.put(0L, Phase.CONGESTED);
+      read.scheduleRouteChange(1 + read.random.nextInt(12_000));
+      read.runSearch();
+      assertThat(read.isServed).as("seed %d", seed).isTrue();
     }
   }
 
