@@ -43,6 +43,10 @@ exec_jvm() {
     fi
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2} MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-131072}
   fi
+  if [[ ${command_name:-} == relay ]]; then
+    options+=("@$options_directory/relay.options")
+    collector_file=$options_directory/client-gc.options
+  fi
   if [[ ${command_name:-} == mount ]]; then
     options+=("@$options_directory/mount.options")
     # An open directory can hold millions of entries, which the serial collector would pause for.

@@ -1,4 +1,4 @@
-"""`remote enable` maps a port by UPnP and by PCP, keeps it over renewals, and `disable` removes it (docs/guides/away.md).
+"""`remote enable` maps a port by UPnP and by PCP, renews it, and `disable` removes it (docs/guides/away.md).
 
 A PCP renewal had a new nonce, so the router refused it. `--control` uses NAT-PMP on both routers.
 """

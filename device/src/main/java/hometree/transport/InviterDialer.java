@@ -1,6 +1,7 @@
 package hometree.transport;
 
 import hometree.codec.ByteWriter;
+import hometree.runtime.TaskGroup;
 import hometree.transport.address.RelayUrl;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.ConnectionRace;
@@ -16,10 +17,9 @@ import hometree.transport.tls.Tls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /** Connects a new device to its inviter: directly, through another member, or through a relay. */
-record InviterDialer(Tls tls, Invitation invitation, Executor executor) {
+record InviterDialer(Tls tls, Invitation invitation, TaskGroup executor) {
   /** How long each kind of route has before the next is tried as well. */
   private static final Duration ROUTE_DELAY = Duration.ofMillis(600);
 

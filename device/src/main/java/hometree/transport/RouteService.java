@@ -250,6 +250,12 @@ final class RouteService implements RelayPool.Listener {
   }
 
   @Override
+  public boolean expectsCall() {
+    return directory.getMembership().active().size() > 1
+        && peers.getPeers().stream().noneMatch(Peer::isConnected);
+  }
+
+  @Override
   public void handleProbeReply(Route.Relayed relay, DeviceId device, long sentNanos) {
     router.handleProbeReply(device, relay, sentNanos);
   }

@@ -1,17 +1,16 @@
 package hometree.relay;
 
-import hometree.model.DeviceId;
 import hometree.transport.relay.RelayMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutException;
 import java.io.IOException;
 import java.time.Duration;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the decrypted frames of one control connection. */
@@ -22,6 +21,7 @@ final class ControlHandler extends SimpleChannelInboundHandler<ByteBuf>
   private static final int MAX_MESSAGES_PER_SECOND = 500;
 
   private final Channel channel;
+  private final TlsCodec tls;
   private final Registry registry;
   private final RelayHome home;
   private final RelayMetrics metrics;
@@ -33,11 +33,13 @@ final class ControlHandler extends SimpleChannelInboundHandler<ByteBuf>
 
   ControlHandler(
       Channel channel,
+      TlsCodec tls,
       Registry registry,
       RelayHome home,
       RelayMetrics metrics,
       Runnable registrationListener) {
     this.channel = channel;
+    this.tls = tls;
     this.registry = registry;
     this.home = home;
     this.metrics = metrics;
@@ -45,8 +47,7 @@ final class ControlHandler extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
-      throws SSLPeerUnverifiedException {
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     if (isRefused) {
       return;
     }
@@ -80,12 +81,12 @@ final class ControlHandler extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Always queues the write, so that messages leave in the order of the registry's lock. */
   @Override
-  public void sendMessage(RelayMessage message) {
+  public void sendMessages(List<RelayMessage> messages) {
     channel
         .eventLoop()
         .execute(() -> {
           if (channel.isWritable()) {
-            writeFrame(message);
+            writeFrames(messages);
           } else if (channel.isActive()) {
             refuse(Refusal.MESSAGE_LIMIT);
           }
@@ -100,32 +101,29 @@ final class ControlHandler extends SimpleChannelInboundHandler<ByteBuf>
       channel
           .eventLoop()
           .execute(() -> {
-            writeFrame(new RelayMessage.Refused(refusal.getExplanation()));
+            writeFrames(List.of(new RelayMessage.Refused(refusal.getExplanation())));
             channel.close();
           });
     }
   }
 
-  private void writeFrame(RelayMessage message) {
-    byte[] bytes = message.encode();
-    channel.writeAndFlush(
-        channel
-            .alloc()
-            .buffer(Integer.BYTES + bytes.length)
-            .writeInt(bytes.length)
-            .writeBytes(bytes));
+  private void writeFrames(List<RelayMessage> messages) {
+    ByteBuf frames = Unpooled.buffer();
+    for (RelayMessage message : messages) {
+      byte[] bytes = message.encode();
+      frames.writeInt(bytes.length).writeBytes(bytes);
+    }
+    channel.writeAndFlush(frames, channel.voidPromise());
   }
 
-  private void register(RelayMessage.Register request) throws SSLPeerUnverifiedException {
+  private void register(RelayMessage.Register request) {
     String fingerprint = request.token().computeFingerprint();
     if (request.version() != RelayMessage.PROTOCOL_VERSION) {
       refuse(Refusal.VERSION);
     } else if (!home.hasToken(fingerprint)) {
       refuse(Refusal.TOKEN);
     } else {
-      SslHandler tls = channel.pipeline().get(SslHandler.class);
-      byte[] key = tls.engine().getSession().getPeerCertificates()[0].getPublicKey().getEncoded();
-      device = registry.addDevice(DeviceId.fromPublicKey(key), fingerprint, this);
+      device = registry.addDevice(tls.getDevice(), fingerprint, this);
       if (device != null && registrationListener != null) {
         registrationListener.run();
         registrationListener = null;

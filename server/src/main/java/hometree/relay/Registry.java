@@ -22,7 +22,12 @@ final class Registry {
 
   /** A device's control connection. No method may block or call the registry. */
   interface Control {
-    void sendMessage(RelayMessage message);
+    /** Sends {@code messages} in one write. */
+    void sendMessages(List<RelayMessage> messages);
+
+    default void sendMessage(RelayMessage message) {
+      sendMessages(List.of(message));
+    }
 
     void refuse(Refusal refusal);
   }
@@ -86,11 +91,13 @@ final class Registry {
     Household household = existing != null ? existing : createHousehold(tokenFingerprint);
     households.put(tokenFingerprint, household);
     Device device = new Device(id, household, control);
-    control.sendMessage(new RelayMessage.Registered(device.handle, device.secret));
+    List<RelayMessage> answer = new ArrayList<>();
+    answer.add(new RelayMessage.Registered(device.handle, device.secret));
     for (Device other : household.devices.values()) {
-      control.sendMessage(new RelayMessage.Presence(other.id, other.handle));
+      answer.add(new RelayMessage.Presence(other.id, other.handle));
       other.control.sendMessage(new RelayMessage.Presence(id, device.handle));
     }
+    control.sendMessages(answer);
     household.devices.put(id, device);
     devicesByHandle.put(device.handle, device);
     return device;

@@ -19,8 +19,8 @@ public record RelayLimits(
   public static final int DEFAULT_STREAM_COUNT = 256;
   public static final int DEFAULT_MEGABITS_PER_SECOND = 200;
 
-  /** Twice the heap that a registration was measured to take. */
-  private static final long HEAP_BYTES_PER_DEVICE = 16 << 10;
+  /** A registration takes about 8 KB, and a waiting handshake 2 KB. */
+  private static final long HEAP_BYTES_PER_DEVICE = 12 << 10;
 
   /**
    * A stream's six buffers, and some slack. They are outside the heap, where the JVM sets the same
@@ -35,6 +35,11 @@ public record RelayLimits(
           "a household's limits must be positive, but are %d devices, %d streams and %d bytes per second"
               .formatted(householdDeviceCount, householdStreamCount, householdBytesPerSecond));
     }
+  }
+
+  /** Returns the limit for the TLS handshakes that wait or run. */
+  int getHandshakeCount() {
+    return Math.clamp(deviceCount / 2, 1024, Integer.MAX_VALUE);
   }
 
   /** Returns the given limits for each household, and totals that fit this process's memory. */

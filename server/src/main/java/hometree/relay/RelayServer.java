@@ -5,7 +5,6 @@ import hometree.model.HometreeException;
 import hometree.transport.address.Address;
 import hometree.transport.relay.RelayMessage;
 import hometree.transport.relay.Ticket;
-import hometree.transport.tls.Tls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -23,15 +22,19 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.NettyRuntime;
 import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -51,15 +54,16 @@ public final class RelayServer implements AutoCloseable {
   /** Before its first bytes a connection takes about 1 KB. */
   private static final int MAX_UNIDENTIFIED_COUNT = 16_384;
 
-  /** A separate limit, so that many registrations at once do not delay the tickets of others. */
-  private static final int MAX_TLS_HANDSHAKE_COUNT = 1024;
-
   private final RelayHome home;
-  private final Tls tls;
+  private final RelayTls tls;
   private final RelayMetrics metrics = new RelayMetrics();
   private final Registry registry;
   private final HandshakeQuota unidentifiedQuota = new HandshakeQuota(MAX_UNIDENTIFIED_COUNT);
-  private final HandshakeQuota tlsQuota = new HandshakeQuota(MAX_TLS_HANDSHAKE_COUNT);
+
+  /** A separate limit, so that many registrations at once do not delay the tickets of others. */
+  private final HandshakeQuota tlsQuota;
+
+  private final Map<EventExecutor, HandshakeQueue> handshakeQueues = new ConcurrentHashMap<>();
   private final EventLoopGroup loops;
   private final Channel listener;
 
@@ -68,7 +72,8 @@ public final class RelayServer implements AutoCloseable {
     // Sampling buffers for leaks costs more than half of the throughput.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     this.home = home;
-    tls = new Tls(home.getKey());
+    tls = new RelayTls(home.getKey());
+    tlsQuota = new HandshakeQuota(limits.getHandshakeCount());
     registry = new Registry(limits, metrics);
     loops =
         new MultiThreadIoEventLoopGroup(
@@ -121,15 +126,18 @@ public final class RelayServer implements AutoCloseable {
   }
 
   /** Limits a connection until it has authenticated, and then removes itself. */
-  private final class ProtocolDetector extends ByteToMessageDecoder {
+  private final class ProtocolDetector extends ByteToMessageDecoder
+      implements HandshakeQueue.Handshake {
     private final SocketChannel channel;
     private final InetAddress host;
     private final Future<?> timeout;
     private final ChannelFutureListener closeListener = _ -> endHandshake();
+    private final HandshakeQueue handshakes;
     private @Nullable HandshakeQuota heldQuota;
 
     ProtocolDetector(SocketChannel channel) {
       this.channel = channel;
+      handshakes = handshakeQueues.computeIfAbsent(channel.eventLoop(), HandshakeQueue::new);
       host = channel.remoteAddress().getAddress();
       timeout =
           channel
@@ -147,7 +155,7 @@ public final class RelayServer implements AutoCloseable {
       if (!channel.isOpen()) {
         input.skipBytes(input.readableBytes());
       } else if (type == TLS_HANDSHAKE_TYPE) {
-        startControlConnection();
+        enqueueHandshake(input);
       } else if (ticketLength == 0) {
         refuse(Refusal.MALFORMED);
       } else if (input.readableBytes() >= ticketLength) {
@@ -162,12 +170,29 @@ public final class RelayServer implements AutoCloseable {
       context.close();
     }
 
-    private void startControlConnection() {
-      if (switchQuota(tlsQuota)) {
+    /** The connection goes on reading, to notice a device that gives up. */
+    private void enqueueHandshake(ByteBuf input) {
+      if (input.readableBytes() > RelayTls.MAX_HANDSHAKE_MESSAGE_BYTES) {
+        refuse(Refusal.MALFORMED);
+      } else if (!tlsQuota.equals(heldQuota) && switchQuota(tlsQuota)) {
+        handshakes.addHandshake(this);
+      }
+    }
+
+    @Override
+    public void abortHandshake() {
+      refuse(Refusal.TIMEOUT);
+    }
+
+    @Override
+    public void startHandshake() {
+      try {
+        TlsCodec codec = new TlsCodec(tls);
         channel
             .pipeline()
             .addLast(
-                new SslHandler(tls.createEngine(false)),
+                TlsCodec.createRecordDecoder(),
+                codec,
                 new LengthFieldBasedFrameDecoder(
                     Integer.BYTES + RelayMessage.MAX_FRAME_BYTES,
                     0,
@@ -175,8 +200,10 @@ public final class RelayServer implements AutoCloseable {
                     0,
                     Integer.BYTES),
                 new ReadTimeoutHandler(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS),
-                new ControlHandler(channel, registry, home, metrics, this::endHandshake))
+                new ControlHandler(channel, codec, registry, home, metrics, this::endHandshake))
             .remove(this);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
 
@@ -219,6 +246,7 @@ public final class RelayServer implements AutoCloseable {
 
     private void endHandshake() {
       timeout.cancel(false);
+      handshakes.removeHandshake(this);
       channel.closeFuture().removeListener(closeListener);
       releaseQuota();
     }

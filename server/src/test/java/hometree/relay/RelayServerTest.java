@@ -21,8 +21,10 @@ import hometree.transport.tls.Tls;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -158,6 +163,36 @@ class RelayServerTest {
       assertClosed(sendBytes(ticket.encode()));
     }
     assertThat(getMetric("refusals_total{reason=\"ticket\"}")).isEqualTo(4);
+  }
+
+  @Test
+  void refusesAClientWithoutACertificate() throws Exception {
+    RelayUrl url = startRelay(LIMITS);
+    KeyStore trusted = KeyStore.getInstance("PKCS12");
+    trusted.load(null, null);
+    trusted.setCertificateEntry("relay", home.getKey().getCertificate());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(null, trust.getTrustManagers(), null);
+    try (Socket socket = context.getSocketFactory().createSocket(address.host(), address.port())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      byte[] frame = new RelayMessage.Register(RelayMessage.PROTOCOL_VERSION, url.token()).encode();
+      assertThatThrownBy(
+              () -> {
+                socket
+                    .getOutputStream()
+                    .write(
+                        ByteBuffer.allocate(4 + frame.length)
+                            .putInt(frame.length)
+                            .put(frame)
+                            .array());
+                socket.getInputStream().read();
+              })
+          .isInstanceOfAny(SSLException.class, SocketException.class);
+    }
+    waitUntil("the refusal", () -> getMetric("refusals_total{reason=\"malformed\"}") == 1);
+    assertThat(getMetric("devices")).isZero();
   }
 
   @Test

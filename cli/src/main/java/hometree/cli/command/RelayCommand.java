@@ -8,7 +8,6 @@ import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
 import hometree.cli.output.Logging;
 import hometree.cli.output.Table;
-import hometree.relay.FastCurveProvider;
 import hometree.relay.MetricsServer;
 import hometree.relay.RelayHome;
 import hometree.relay.RelayLimits;
@@ -73,7 +72,6 @@ final class RelayCommand {
           int megabitsPerSecond)
       throws IOException {
     Logging.logToConsole(Level.INFO);
-    FastCurveProvider.install();
     Address listen = Address.parse(listenAddress);
     RelayLimits limits = RelayLimits.ofHousehold(deviceCount, streamCount, megabitsPerSecond);
     try (ShutdownSignal shutdownSignal = new ShutdownSignal();

@@ -2,6 +2,7 @@ package hometree.transport.relay;
 
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
+import hometree.runtime.TaskGroup;
 import hometree.transport.address.RelayUrl;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.MeteredSocket;
@@ -16,11 +17,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +42,17 @@ public final class Registration implements AutoCloseable {
   private static final Duration TRAFFIC_POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_DEVICE_COUNT = 1024;
 
+  /** Below the time for which a relay keeps a connection without a ticket. */
+  private static final Duration SPARE_LIFETIME = Duration.ofSeconds(3);
+
   /** What the relay reports. No method may block, except {@link #serveSocket}. */
   public interface Listener {
     default void handlePresenceChange() {}
+
+    /** Returns whether this device will call another as soon as it is registered. */
+    default boolean expectsCall() {
+      return false;
+    }
 
     default void handleProbeReply(DeviceId device, long sentNanos) {}
 
@@ -55,7 +67,7 @@ public final class Registration implements AutoCloseable {
   private final Connection control;
   private final RelayMessage.Registered grant;
   private final SocketRegistry dataSockets;
-  private final Executor executor;
+  private final TaskGroup threads;
   private final Listener listener;
   private final Duration roundTrip;
   private final Map<DeviceId, Long> handles = new ConcurrentHashMap<>();
@@ -65,11 +77,15 @@ public final class Registration implements AutoCloseable {
   /** Bounds the threads that wait for a relay that has stopped reading. */
   private final Semaphore sendPermits = new Semaphore(MAX_PENDING_ANSWER_COUNT);
 
+  /** A connection without a ticket, which saves the first call a round trip. */
+  private final AtomicReference<@Nullable CompletableFuture<MeteredSocket>> spare =
+      new AtomicReference<>();
+
   private volatile Runnable forwardingListener = () -> {};
   private boolean isAwaitingPing;
 
   /** When the next ping is due, or its answer. */
-  private long pingDeadlineNanos = System.nanoTime() + RelayMessage.PING_INTERVAL.toNanos();
+  private long pingDeadlineNanos;
 
   /** Connects to the relay of {@code url}, and registers {@code localDevice} with its token. */
   public Registration(
@@ -77,18 +93,22 @@ public final class Registration implements AutoCloseable {
       DeviceId localDevice,
       Dialer dialer,
       SocketRegistry sockets,
-      Executor executor,
+      TaskGroup threads,
       Listener listener)
       throws IOException {
     this.localDevice = localDevice;
-    this.executor = executor;
+    this.threads = threads;
     this.listener = listener;
+    pingDeadlineNanos = threads.getMonotonicNanos() + RelayMessage.PING_INTERVAL.toNanos();
     route = new Route.Relayed(url.address());
     dataSockets = sockets.createChild();
     control = dialer.withScope(sockets).connect(url.key(), List.of(url.address()), TIMEOUT);
     control.getSocket().addCloseListener(_ -> dataSockets.setEnabled(false));
     try {
-      long startNanos = System.nanoTime();
+      if (listener.expectsCall()) {
+        openSpare();
+      }
+      long startNanos = threads.getMonotonicNanos();
       control.setReadTimeout(TIMEOUT);
       control.sendFrame(
           new RelayMessage.Register(RelayMessage.PROTOCOL_VERSION, url.token()).encode());
@@ -96,7 +116,7 @@ public final class Registration implements AutoCloseable {
         throw new ProtocolException("the relay has not confirmed the registration");
       }
       grant = registered;
-      roundTrip = Duration.ofNanos(System.nanoTime() - startNanos);
+      roundTrip = Duration.ofNanos(threads.getMonotonicNanos() - startNanos);
     } catch (IOException e) {
       control.close();
       throw e;
@@ -117,12 +137,24 @@ public final class Registration implements AutoCloseable {
     // After a change of the NAT's address, the call would work and the first probe would then end
     // the control connection, and with it the call. This ping ends it first.
     sendMessage(new RelayMessage.Ping());
-    return call(handle, scope, TIMEOUT);
+    CompletableFuture<MeteredSocket> pending = spare.getAndSet(null);
+    if (pending == null) {
+      return call(handle, scope, TIMEOUT);
+    }
+    try {
+      MeteredSocket socket = pending.join();
+      scope.register(socket);
+      socket.getOutputStream().write(signTicket(handle).encode());
+      return socket;
+    } catch (CompletionException e) {
+      throw new IOException("cannot connect to relay " + route.address(), e.getCause());
+    }
   }
 
   /** See {@link RelayPool#observeAddress}. */
   InetSocketAddress observeAddress(MeteredSocket socket, Duration timeout) throws IOException {
-    sendTicket(socket, signTicket(Ticket.OBSERVER_HANDLE), timeout);
+    connectSocket(socket, timeout);
+    socket.getOutputStream().write(signTicket(Ticket.OBSERVER_HANDLE).encode());
     socket.setSoTimeout((int) timeout.toMillis());
     // The relay closes first, so that this port is free again at once.
     return Ticket.decodeObservation(
@@ -136,14 +168,14 @@ public final class Registration implements AutoCloseable {
 
   /** Handles the next message or the next ping, and fails if a ping has gone unanswered. */
   public void handleNextMessage() throws IOException {
-    long remainingNanos = pingDeadlineNanos - System.nanoTime();
+    long remainingNanos = pingDeadlineNanos - threads.getMonotonicNanos();
     if (remainingNanos <= 0) {
       if (isAwaitingPing) {
         throw new SocketTimeoutException(
             "no answer to a ping within " + TIMEOUT.toSeconds() + " s");
       }
       isAwaitingPing = true;
-      pingDeadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+      pingDeadlineNanos = threads.getMonotonicNanos() + TIMEOUT.toNanos();
       sendMessage(new RelayMessage.Ping());
       return;
     }
@@ -158,7 +190,7 @@ public final class Registration implements AutoCloseable {
       case RelayMessage.Presence presence -> updatePresence(presence);
       case RelayMessage.Call call -> {
         if (answerPermits.tryAcquire()) {
-          executor.execute(() -> answerCall(call));
+          threads.execute(() -> answerCall(call));
         }
       }
       case RelayMessage.Probe(DeviceId device, boolean isReply, long sentNanos) -> {
@@ -170,7 +202,7 @@ public final class Registration implements AutoCloseable {
       }
       case RelayMessage.Ping _ -> {
         isAwaitingPing = false;
-        pingDeadlineNanos = System.nanoTime() + RelayMessage.PING_INTERVAL.toNanos();
+        pingDeadlineNanos = threads.getMonotonicNanos() + RelayMessage.PING_INTERVAL.toNanos();
       }
       default -> throw new ProtocolException("unexpected relay message " + message);
     }
@@ -179,7 +211,7 @@ public final class Registration implements AutoCloseable {
   /** Never blocks. Drops {@code message} if many are waiting to be sent. */
   void sendMessage(RelayMessage message) {
     if (sendPermits.tryAcquire()) {
-      executor.execute(() -> {
+      threads.execute(() -> {
         try {
           synchronized (control) {
             control.sendFrame(message.encode());
@@ -199,11 +231,12 @@ public final class Registration implements AutoCloseable {
    * that length.
    */
   boolean testForwarding(Duration baseTimeout) {
-    long startNanos = System.nanoTime();
+    long startNanos = threads.getMonotonicNanos();
     Duration timeout = baseTimeout.plus(roundTrip.multipliedBy(6));
     try (MeteredSocket socket = call(grant.handle(), dataSockets, timeout)) {
       socket.setSoTimeout(
-          Math.clamp(timeout.minusNanos(System.nanoTime() - startNanos).toMillis(), 1, 60_000));
+          Math.clamp(
+              timeout.minusNanos(threads.getMonotonicNanos() - startNanos).toMillis(), 1, 60_000));
       if (socket.getInputStream().read() >= 0) {
         return true;
       }
@@ -211,9 +244,9 @@ public final class Registration implements AutoCloseable {
       LOG.debug("the test of relay {} has failed: {}", route.address(), e.toString());
     }
     // Bytes that were queued before a fault may have arrived at the start of the test.
-    long endNanos = System.nanoTime() + timeout.toNanos();
+    long endNanos = threads.getMonotonicNanos() + timeout.toNanos();
     while (hasForwardedWithin(timeout)) {
-      if (System.nanoTime() - endNanos >= 0) {
+      if (threads.getMonotonicNanos() - endNanos >= 0) {
         return true;
       }
       LockSupport.parkNanos(TRAFFIC_POLL_INTERVAL.toNanos());
@@ -223,7 +256,7 @@ public final class Registration implements AutoCloseable {
 
   /** Returns whether a data connection has received bytes within {@code interval}. */
   boolean hasForwardedWithin(Duration interval) {
-    return dataSockets.hasReceivedSince(System.nanoTime() - interval.toNanos());
+    return dataSockets.hasReceivedSince(threads.getMonotonicNanos() - interval.toNanos());
   }
 
   @Override
@@ -246,7 +279,7 @@ public final class Registration implements AutoCloseable {
     try {
       MeteredSocket socket;
       try {
-        socket = openDataSocket(new Ticket.Callee(call.secret()), dataSockets, TIMEOUT);
+        socket = openDataSocket(new Ticket.Callee(call.secret()).encode(), dataSockets, TIMEOUT);
       } finally {
         answerPermits.release();
       }
@@ -265,7 +298,7 @@ public final class Registration implements AutoCloseable {
 
   private MeteredSocket call(long calleeHandle, SocketRegistry scope, Duration timeout)
       throws IOException {
-    return openDataSocket(signTicket(calleeHandle), scope, timeout);
+    return openDataSocket(signTicket(calleeHandle).encode(), scope, timeout);
   }
 
   private Ticket signTicket(long calleeHandle) {
@@ -274,22 +307,42 @@ public final class Registration implements AutoCloseable {
   }
 
   /** Dials the control connection's host, because a name may stand for several relays. */
-  private void sendTicket(MeteredSocket socket, Ticket ticket, Duration timeout)
-      throws IOException {
+  private void connectSocket(MeteredSocket socket, Duration timeout) throws IOException {
     socket.connect(
         new InetSocketAddress(control.getRemoteHost(), route.address().port()),
         (int) timeout.toMillis());
-    socket.getOutputStream().write(ticket.encode());
   }
 
-  private MeteredSocket openDataSocket(Ticket ticket, SocketRegistry scope, Duration timeout)
+  private void openSpare() {
+    CompletableFuture<MeteredSocket> pending = new CompletableFuture<>();
+    spare.set(pending);
+    dataSockets.addDisableListener(() -> pending.completeExceptionally(new IOException("closed")));
+    threads.execute(() -> {
+      try {
+        pending.complete(openDataSocket(new byte[0], dataSockets, SPARE_LIFETIME));
+      } catch (IOException e) {
+        pending.completeExceptionally(e);
+      }
+    });
+    var _ =
+        threads.schedule(
+            () -> {
+              if (spare.compareAndSet(pending, null)) {
+                var _ = pending.thenAccept(MeteredSocket::close);
+              }
+            },
+            SPARE_LIFETIME);
+  }
+
+  private MeteredSocket openDataSocket(byte[] ticket, SocketRegistry scope, Duration timeout)
       throws IOException {
     MeteredSocket socket = new MeteredSocket();
     socket.setRoute(route);
     try {
       dataSockets.register(socket);
       scope.register(socket);
-      sendTicket(socket, ticket, timeout);
+      connectSocket(socket, timeout);
+      socket.getOutputStream().write(ticket);
       return socket;
     } catch (IOException e) {
       socket.close();

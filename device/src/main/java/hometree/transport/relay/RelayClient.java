@@ -29,7 +29,8 @@ final class RelayClient implements AutoCloseable {
   /** It allows one retransmitted SYN. */
   private static final Duration RETEST_TIMEOUT = Duration.ofMillis(1200);
 
-  private static final long RETEST_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+  /** From the end of one test to the next. A fault within it delays the switch of relays. */
+  private static final long RETEST_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
 
   /** Traffic that is this recent shows as much as a test. */
   private static final Duration RECENT_TRAFFIC_AGE = Duration.ofMillis(300);
@@ -45,11 +46,15 @@ final class RelayClient implements AutoCloseable {
   /** Whether the last test has failed. A registration is then used only once it has passed one. */
   private volatile boolean isSuspect;
 
+  /** A renewal then opens no test connections, which would slow the return of a restarted relay. */
+  private volatile boolean hasPassedTest;
+
   private volatile @Nullable Registration registration;
 
   private volatile @Nullable String lastError;
   private volatile long registeredNanos;
-  private long nextTestNanos = System.nanoTime();
+  private long nextTestNanos;
+  private boolean isTesting;
 
   /** Starts at once. {@code listener} also gets a change of presence for each change of state. */
   RelayClient(
@@ -65,6 +70,7 @@ final class RelayClient implements AutoCloseable {
     this.sockets = sockets.createChild();
     this.threads = threads;
     this.listener = listener;
+    nextTestNanos = threads.getMonotonicNanos();
     threads.execute(this::runRegistrations);
   }
 
@@ -81,7 +87,7 @@ final class RelayClient implements AutoCloseable {
     if (registration == null) {
       return lastError == null ? RelaySelection.State.CONNECTING : RelaySelection.State.FAILED;
     }
-    return System.nanoTime() - registeredNanos > RelaySelection.STABLE_AGE.toNanos()
+    return threads.getMonotonicNanos() - registeredNanos > RelaySelection.STABLE_AGE.toNanos()
         ? RelaySelection.State.STABLE
         : RelaySelection.State.REGISTERED;
   }
@@ -95,16 +101,23 @@ final class RelayClient implements AutoCloseable {
   synchronized void requestTest() {
     Registration current = registration;
     if (current != null
-        && System.nanoTime() - nextTestNanos >= 0
+        && !isTesting
+        && threads.getMonotonicNanos() - nextTestNanos >= 0
         && !current.hasForwardedWithin(RECENT_TRAFFIC_AGE)) {
-      nextTestNanos = System.nanoTime() + RETEST_INTERVAL_NANOS;
+      isTesting = true;
       threads.execute(() -> {
         if (!current.testForwarding(RETEST_TIMEOUT)) {
           isSuspect = true;
           current.close();
         }
+        endTest();
       });
     }
+  }
+
+  private synchronized void endTest() {
+    isTesting = false;
+    nextTestNanos = threads.getMonotonicNanos() + RETEST_INTERVAL_NANOS;
   }
 
   @Override
@@ -117,15 +130,18 @@ final class RelayClient implements AutoCloseable {
     try {
       long delayMillis = MIN_RETRY_MILLIS;
       while (sockets.isEnabled()) {
-        long startNanos = System.nanoTime();
+        long startNanos = threads.getMonotonicNanos();
         wakeUps.drainPermits();
         if (runRegistration()
-            && System.nanoTime() - startNanos > MIN_AGE_FOR_PROMPT_RETRY.toNanos()) {
+            && threads.getMonotonicNanos() - startNanos > MIN_AGE_FOR_PROMPT_RETRY.toNanos()) {
           delayMillis = MIN_RETRY_MILLIS / 2;
           continue; // Reads are waiting, and a relay that is down fails the next attempt quickly.
         }
         delayMillis = Math.min(2 * delayMillis, MAX_RETRY_MILLIS);
-        long jitteredMillis = ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis);
+        // An attempt that has waited in a busy relay's queue has had its delay.
+        long jitteredMillis =
+            ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis)
+                - TimeUnit.NANOSECONDS.toMillis(threads.getMonotonicNanos() - startNanos);
         if (!sockets.isEnabled() || wakeUps.tryAcquire(jitteredMillis, TimeUnit.MILLISECONDS)) {
           delayMillis = MIN_RETRY_MILLIS;
         }
@@ -146,7 +162,9 @@ final class RelayClient implements AutoCloseable {
       }
       // A link can arrive before the test has ended, and its files need the route.
       next.setForwardingListener(() -> attempt.activate(next));
-      threads.execute(() -> attempt.runTest(next));
+      if (isSuspect || !hasPassedTest) {
+        threads.execute(() -> attempt.runTest(next));
+      }
       while (true) {
         next.handleNextMessage();
       }
@@ -179,6 +197,7 @@ final class RelayClient implements AutoCloseable {
         }
         hasFailedTest = !isForwarding;
         isSuspect = hasFailedTest;
+        hasPassedTest = isForwarding;
       }
       if (isForwarding) {
         activate(next);
@@ -192,7 +211,7 @@ final class RelayClient implements AutoCloseable {
         if (isFinished || registration != null) {
           return;
         }
-        registeredNanos = System.nanoTime();
+        registeredNanos = threads.getMonotonicNanos();
         registration = next;
         wasActive = true;
         lastError = null;

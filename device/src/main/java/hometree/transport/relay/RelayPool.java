@@ -28,6 +28,9 @@ public final class RelayPool {
     /** Reports that the result of {@link #getDevices} may have changed. */
     void handlePresenceChange();
 
+    /** See {@link Registration.Listener#expectsCall}. */
+    boolean expectsCall();
+
     void handleProbeReply(Route.Relayed relay, DeviceId device, long sentNanos);
 
     /** See {@link Registration.Listener#serveSocket}. */
@@ -189,6 +192,11 @@ public final class RelayPool {
           public void handlePresenceChange() {
             updateSelection();
             listener.handlePresenceChange();
+          }
+
+          @Override
+          public boolean expectsCall() {
+            return listener.expectsCall();
           }
 
           @Override

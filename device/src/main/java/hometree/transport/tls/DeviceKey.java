@@ -71,11 +71,11 @@ public final class DeviceKey {
     return DeviceId.fromPublicKey(getPublicKey());
   }
 
-  PrivateKey getPrivateKey() {
+  public PrivateKey getPrivateKey() {
     return privateKey;
   }
 
-  X509Certificate getCertificate() {
+  public X509Certificate getCertificate() {
     return certificate;
   }
 }

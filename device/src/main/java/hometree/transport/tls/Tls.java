@@ -11,6 +11,7 @@ import java.security.GeneralSecurityException;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class Tls {
   private static final int WARM_UP_FLIGHT_COUNT = 12;
   private static final int SESSION_CACHE_SIZE = 256;
+
+  /** Devices use the first, and a relay the second. */
+  private static final List<String> CIPHER_SUITES =
+      List.of("TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256");
 
   private final DeviceKey key;
   private final SSLContext context;
@@ -101,7 +106,7 @@ public final class Tls {
     return new Connection(socket, secured, serverAddress);
   }
 
-  public SSLEngine createEngine(boolean client) {
+  private SSLEngine createEngine(boolean client) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(client);
     engine.setSSLParameters(createParameters());
@@ -119,10 +124,10 @@ public final class Tls {
     engine.wrap(ByteBuffer.allocate(1), output);
   }
 
-  /** One choice of each algorithm: every further key share costs a key generation per dial. */
+  /** One key exchange: every further key share costs a key generation per dial. */
   private static SSLParameters createParameters() {
     SSLParameters parameters =
-        new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
+        new SSLParameters(CIPHER_SUITES.toArray(String[]::new), new String[] {"TLSv1.3"});
     parameters.setNamedGroups(new String[] {"x25519"});
     parameters.setSignatureSchemes(new String[] {"ed25519"});
     parameters.setNeedClientAuth(true);
