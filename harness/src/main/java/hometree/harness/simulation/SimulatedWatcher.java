@@ -9,7 +9,6 @@ import hometree.scan.disk.VolumePath;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -36,6 +35,7 @@ final class SimulatedWatcher implements VolumeFileSystem.Watcher {
   private final RandomGenerator random;
   private final Map<SimulatedInode, VolumePath> watches = new HashMap<>();
   private final Queue<Event> events = new ArrayDeque<>();
+  private final Queue<VolumePath> unmountedDirectories = new ArrayDeque<>();
   private boolean hasOverflowed;
   private boolean isClosed;
 
@@ -68,13 +68,12 @@ final class SimulatedWatcher implements VolumeFileSystem.Watcher {
   }
 
   void removeWatches() {
-    List<VolumePath> directories =
-        watches.values().stream().sorted(Comparator.comparing(VolumePath::toString)).toList();
+    watches.values().stream()
+        .sorted(Comparator.comparing(VolumePath::toString))
+        .forEach(unmountedDirectories::add);
     events.clear();
     watches.clear();
-    process.schedule(
-        random.nextLong(2 * MILLISECOND),
-        () -> directories.stream().filter(_ -> !isClosed).forEach(listener::onEntryChanged));
+    process.schedule(random.nextLong(2 * MILLISECOND), this::flushNotifications);
   }
 
   @Override
@@ -88,6 +87,9 @@ final class SimulatedWatcher implements VolumeFileSystem.Watcher {
 
   @Override
   public void flushNotifications() {
+    while (!unmountedDirectories.isEmpty()) {
+      listener.onEntryChanged(unmountedDirectories.remove());
+    }
     while (!events.isEmpty()) {
       Event event = events.remove();
       event
@@ -107,5 +109,6 @@ final class SimulatedWatcher implements VolumeFileSystem.Watcher {
     isClosed = true;
     hasOverflowed = false;
     events.clear();
+    unmountedDirectories.clear();
   }
 }
