@@ -57,15 +57,16 @@ class RenamedEntriesTest extends ScanTestBase {
     assertThat(laptop.getId(target)).isEqualTo(expectedId);
   }
 
-  @Test
-  void hostKeepsIdsThatOtherHostAssignedAfterRename() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hostKeepsIdsThatOtherHostAssignedAfterRename(boolean hasInodeLog) throws IOException {
     writeFile("New folder/beach", "beach");
     laptop.addVolume(disk, "drive", true);
-    laptop.close();
+    releaseDrive(laptop, hasInodeLog);
     moveEntry("New folder", "Crete");
     TestDevice desktop = createSyncedDevice("desktop");
     desktop.addVolume(disk, "drive", true);
-    desktop.close();
+    releaseDrive(desktop, hasInodeLog);
 
     laptop.receiveFrom(desktop);
     laptop.start();
@@ -74,19 +75,20 @@ class RenamedEntriesTest extends ScanTestBase {
     assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
   }
 
-  @Test
-  void hostKeepsIdThatOtherHostKeptAfterReplacementByCopy() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hostKeepsIdThatOtherHostKeptAfterReplacementByCopy(boolean hasInodeLog) throws IOException {
     writeFile("Crete/beach", "beach");
     writeFile("copy/beach", "beach");
     setModifiedMillis("Crete/beach", 1_000_000);
     setModifiedMillis("copy/beach", 1_000_000);
     laptop.addVolume(disk, "drive", true);
-    laptop.close();
+    releaseDrive(laptop, hasInodeLog);
     deleteTree(disk.resolve("Crete"));
     moveEntry("copy", "Crete");
     TestDevice desktop = createSyncedDevice("desktop");
     desktop.addVolume(disk, "drive", true);
-    desktop.close();
+    releaseDrive(desktop, hasInodeLog);
 
     laptop.receiveFrom(desktop);
     laptop.start();
@@ -95,22 +97,24 @@ class RenamedEntriesTest extends ScanTestBase {
     assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
   }
 
-  @Test
-  void hostKeepsIdsThatOtherHostKeptAfterSwap() throws IOException, InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hostKeepsIdsThatOtherHostKeptAfterSwap(boolean hasInodeLog)
+      throws IOException, InterruptedException {
     writeFile("first/one", "one");
     writeFile("second/two", "two");
     writeFile("second/three", "three");
     setModifiedMillis("first/one", 1_000_000);
     setModifiedMillis("second/two", 2_000_000);
     laptop.addVolume(disk, "drive", true);
-    laptop.close();
+    releaseDrive(laptop, hasInodeLog);
     moveEntry("first/one", "temporary");
     moveEntry("second/two", "first/one");
     moveEntry("temporary", "second/two");
     moveEntry("second", "renamed");
     TestDevice desktop = createSyncedDevice("desktop");
     desktop.addVolume(disk, "drive", true);
-    desktop.close();
+    releaseDrive(desktop, hasInodeLog);
 
     laptop.receiveFrom(desktop);
     laptop.start();
@@ -121,23 +125,33 @@ class RenamedEntriesTest extends ScanTestBase {
     assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
   }
 
-  @Test
-  void hostKeepsIdThatOtherHostKeptForHardLink() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hostKeepsIdThatOtherHostKeptForHardLink(boolean hasInodeLog) throws IOException {
     writeFile("original", "original");
     writeFile("link", "link");
     laptop.addVolume(disk, "drive", true);
-    laptop.close();
+    releaseDrive(laptop, hasInodeLog);
     Files.delete(disk.resolve("link"));
     Files.createLink(disk.resolve("link"), disk.resolve("original"));
     TestDevice desktop = createSyncedDevice("desktop");
     desktop.addVolume(disk, "drive", true);
     desktop.addTag(desktop.getId("link"), "trip");
-    desktop.close();
+    releaseDrive(desktop, hasInodeLog);
 
     laptop.receiveFrom(desktop);
     laptop.start();
 
     assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
     assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
+  }
+
+  /** Without the log, as after a host of release 0.2.0, the next host learns no inode. */
+  private void releaseDrive(TestDevice host, boolean hasInodeLog) throws IOException {
+    host.close();
+    if (!hasInodeLog) {
+      Files.delete(disk.resolve(".hometree/inodes"));
+      Files.delete(disk.resolve(".hometree/inodes-mirror"));
+    }
   }
 }
