@@ -123,6 +123,11 @@ public interface Platform {
     return new LimitedProgramRunner();
   }
 
+  /** Returns whether a selector must be closed by the only thread that has selected with it. */
+  default boolean confinesSelectorsToOneThread() {
+    return false;
+  }
+
   /** Returns whether every browser of this system resolves the names below {@code localhost}. */
   default boolean resolvesLocalhostSubdomains() {
     return true;

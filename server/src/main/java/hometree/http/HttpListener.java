@@ -2,6 +2,7 @@ package hometree.http;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.platform.Platform;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -140,6 +141,10 @@ public final class HttpListener implements AutoCloseable {
     threads.setName(tls == null ? "http" : "https");
     threads.setDaemon(true);
     threads.setStopTimeout(STOP_TIMEOUT.toMillis());
+    if (Platform.detectPlatform().confinesSelectorsToOneThread()) {
+      // Jetty passes its selector only to reserved threads.
+      threads.setReservedThreads(0);
+    }
     Server server = new Server(threads);
     server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
     ServerConnector connector = new ServerConnector(server, 0, 1, createConnectionFactories(tls));

@@ -320,6 +320,12 @@ class WindowsIT {
         .contains("a renamed file kept its ID", "djpeg is installed", "\"files\" is fully watched");
   }
 
+  @Test
+  void closingAListenerDoesNotCorruptTheHeap() throws IOException {
+    assertThat(wine.runClass(WindowsProbe.class, "listen", "300").requireSuccess().stdout())
+        .isEqualTo(String.valueOf(300 * WindowsProbe.CONNECTIONS_PER_LISTENER));
+  }
+
   private static Path getStartupFile() {
     return wine.resolvePath(
         APP_DATA + "/Roaming/Microsoft/Windows/Start Menu/Programs/StartUp/hometree-service.cmd");

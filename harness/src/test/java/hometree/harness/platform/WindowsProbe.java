@@ -2,19 +2,26 @@ package hometree.harness.platform;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.http.HttpListener;
 import hometree.platform.Platform;
 import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.FileName;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.handler.ErrorHandler;
 
 /** What {@link WindowsIT} runs as a Windows process. */
 final class WindowsProbe {
+  static final int CONNECTIONS_PER_LISTENER = 4;
+
   private WindowsProbe() {}
 
   public static void main(String[] arguments) throws IOException {
@@ -22,6 +29,7 @@ final class WindowsProbe {
         switch (arguments[0]) {
           case "change" -> changeEntries(Path.of(arguments[1]));
           case "swap" -> swapOpenDirectory(Path.of(arguments[1]));
+          case "listen" -> cycleListeners(Integer.parseInt(arguments[1]));
           default -> requestWebDav(URI.create(arguments[1]), arguments[2]);
         });
   }
@@ -56,6 +64,29 @@ final class WindowsProbe {
     }
     return "while open: %b, afterwards: %b"
         .formatted(isRenamedWhileOpen, path.toFile().renameTo(root.resolve("late").toFile()));
+  }
+
+  /** Closes listeners whose connections are open, and returns the count of answered requests. */
+  private static int cycleListeners(int listenerCount) throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    byte[] request = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8);
+    int responseCount = 0;
+    for (int index = 0; index < listenerCount; index++) {
+      List<Socket> sockets = new ArrayList<>();
+      try (HttpListener listener = new HttpListener(new InetSocketAddress(loopback, 0), null)) {
+        listener.start(new Handler.Sequence(), new ErrorHandler());
+        while (sockets.size() < CONNECTIONS_PER_LISTENER) {
+          Socket socket = new Socket(loopback, listener.getPort());
+          sockets.add(socket);
+          socket.getOutputStream().write(request);
+          responseCount += socket.getInputStream().read() == 'H' ? 1 : 0;
+        }
+      }
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    return responseCount;
   }
 
   /** Returns the status line of a WebDAV request with the Basic {@code credentials}. */

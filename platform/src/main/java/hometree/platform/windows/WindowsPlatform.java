@@ -107,6 +107,15 @@ public final class WindowsPlatform implements Platform {
         environment.getDirectory("USERPROFILE", "").toString());
   }
 
+  /**
+   * The JDK frees a closed selector's pending polls at once, and Wine writes the status of another
+   * thread's cancelled poll later.
+   */
+  @Override
+  public boolean confinesSelectorsToOneThread() {
+    return true;
+  }
+
   @Override
   public ProgramRunner getProgramRunner() {
     return new WindowsProgramRunner();
