@@ -8,7 +8,11 @@ import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.scan.compare.CopyComparer;
+import hometree.tree.TreeView;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +67,30 @@ class ComparisonDelayTest extends CopyTestBase {
 
     long searchCount = (nowMillis - startMillis) / SEARCH_MILLIS - changeCount;
     assertThat(searchCount).isBetween(4L, 5L);
+  }
+
+  @Test
+  void derivesNoGroupsWhileManyFingerprintsAreQueued() {
+    for (int index = 0; index < 5000; index++) {
+      nas.volume.createFile("copy" + index, createBytes(1, 1000));
+    }
+    AtomicInteger derivationCount = new AtomicInteger();
+    InvocationHandler counter =
+        (_, method, arguments) -> {
+          derivationCount.addAndGet(method.getName().equals("getCopyGroups") ? 1 : 0);
+          return method.invoke(nas.tree.getView(), arguments);
+        };
+    TreeView view =
+        (TreeView)
+            Proxy.newProxyInstance(
+                TreeView.class.getClassLoader(), new Class<?>[] {TreeView.class}, counter);
+    CopyComparer comparer =
+        new CopyComparer(nas.replica, () -> view, nas.volume, () -> false, () -> nowMillis);
+
+    comparer.runStep();
+    assertThat(derivationCount).hasValue(0);
+    comparer.runStep();
+    assertThat(derivationCount).hasPositiveValue();
   }
 
   /** Returns comparers of the NAS and the laptop that have just searched a large table. */

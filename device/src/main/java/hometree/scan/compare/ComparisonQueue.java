@@ -45,6 +45,12 @@ final class ComparisonQueue {
    */
   private static final int MIN_ROWS_PER_MILLISECOND = 1000;
 
+  /**
+   * With more candidates, a search does not wait for the groups of copies. Their digests are read
+   * last, and each commit of fingerprints makes a large group be derived again.
+   */
+  private static final int MAX_CANDIDATES_BESIDE_GROUPS = 4096;
+
   private static final long MIN_RETRY_MILLIS = Duration.ofSeconds(2).toMillis();
   private static final long MAX_RETRY_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -97,7 +103,7 @@ final class ComparisonQueue {
   private long retryDelayMillis = MIN_RETRY_MILLIS;
 
   /** The state that a search for work has covered. */
-  private record Search(ReplicaSnapshot snapshot, List<Id> volumes) {
+  private record Search(ReplicaSnapshot snapshot, List<Id> volumes, boolean includesGroups) {
     boolean isContinuedBy(ReplicaSnapshot later, List<Id> laterVolumes) {
       return snapshot.getTable().equals(later.getTable()) && volumes.equals(laterVolumes);
     }
@@ -116,7 +122,7 @@ final class ComparisonQueue {
     if (volumes.isEmpty() || search == null || !search.isContinuedBy(snapshot, volumes)) {
       return !volumes.isEmpty();
     }
-    return hasInputRows(snapshot, search.snapshot().getRowCount());
+    return !search.includesGroups() || hasInputRows(snapshot, search.snapshot().getRowCount());
   }
 
   /** Returns whether a row from {@code fromRow} on can change the result of a search. */
@@ -153,7 +159,7 @@ final class ComparisonQueue {
     }
     observedRowCount = snapshot.getRowCount();
     if (!isBehind(snapshot)) {
-      lastSearch = volumes.isEmpty() ? null : new Search(snapshot, volumes);
+      lastSearch = volumes.isEmpty() ? null : new Search(snapshot, volumes, true);
     } else if (startMillis >= nextSearchMillis
         || startMillis - lastChangeMillis >= debounceMillis) {
       TreeView view = getView.get();
@@ -236,13 +242,16 @@ final class ComparisonQueue {
     improbableRows.andNot(candidates.selectProbableCopies(nominatedRows));
     candidateRows.andNot(failedCandidateRows);
     unconfirmedRows.clear();
-    view.getCopyGroups()
-        .forEachUnconfirmedRow(row -> {
-          if (isLocal.test(row) && !failedUnconfirmedRows.contains(row)) {
-            unconfirmedRows.add(row);
-          }
-        });
-    lastSearch = new Search(snapshot, volumes);
+    boolean includesGroups = candidateRows.getCardinality() <= MAX_CANDIDATES_BESIDE_GROUPS;
+    if (includesGroups) {
+      view.getCopyGroups()
+          .forEachUnconfirmedRow(row -> {
+            if (isLocal.test(row) && !failedUnconfirmedRows.contains(row)) {
+              unconfirmedRows.add(row);
+            }
+          });
+    }
+    lastSearch = new Search(snapshot, volumes, includesGroups);
   }
 
   private void queueMatchedRows(ReplicaSnapshot snapshot, CopyCandidates candidates) {
