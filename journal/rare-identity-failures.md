@@ -260,11 +260,49 @@ On `44697ba6`, about 10,000 seeds of `FILES` and 8,000 of `DISKS` from 310,000,0
 |---|---|---|
 | `DISKS` 310006528 | A directory was emptied, and later deleted. Its sample had a timestamp in the future, so the emptying seemed not to have happened yet, and a new directory with a copy of its file got the annotations (A3) | Fixed: the emptied sample holds the time. `DirectoryEvidenceTest.laterCopyOfAFileThatLeftADeletedDirectoryGetsNoTag` |
 | `DISKS` 310005357 | Two files were swapped and one was rewritten, unscanned, on a next host whose clock was behind. Both revisions got raised timestamps, so the old content did not count as having appeared with the save | Fixed: `WriteTimes` also stores the time of a save with a raised timestamp, and candidates are dated by it. `HostClockSkewTest.swappedFileThatWasRewrittenWithItsOwnContentKeepsTheTag`. Such a save had always counted as just made, so a copy of its old content got the tag an hour later (A3): `copyOfTheContentBeforeASaveAnHourAgoGetsNoTag` |
-| `FILES` 310008804, and 330002177 on a later build | A file with a scanned hard link was rotated. Before a scan, its directory was replaced by a copy, or the rotated file moved to another volume | [Defined](bugs/undecidable-moves.md): a save and a copy of the link leave the same disks, so the annotations stay at the name. The oracle lacks that rule |
-| `FILES` 310009734 | A directory moved under a new name into its backup, which had shared its annotations since the owner's store was damaged | [Defined](bugs/undecidable-moves.md): moving its files into a new subdirectory of the backup makes the same calls. The annotations stay on the backup. The oracle does not excuse this variant, in which the backup's file had been swapped |
+| `FILES` 310008804, and 330002177 on a later build | A file with a scanned hard link was rotated. Before a scan, its directory was replaced by a copy, or the rotated file moved to another volume | [Defined](bugs/undecidable-moves.md): a save and a copy of the link leave the same disks, so the annotations stay at the name |
+| `FILES` 310009734 | A directory moved under a new name into its backup, which had shared its annotations since the owner's store was damaged | [Defined](bugs/undecidable-moves.md): moving its files into a new subdirectory of the backup makes the same calls. The annotations stay on the backup |
 | `DISKS` 320000069 | A device with a read-only volume was restored, and took a later file at a deleted one's path for a save before it had synced | [Defined](single-writer.md#a-path-that-is-reused-after-a-lost-deletion): a snapshot's rollback leaves no trace, and the sync repairs it (`RestoredStateTest.reusedPathWithoutATraceOnTheDiskIsASaveUntilTheFirstSync`). The simulator restores only the store, so its index image was newer. A start does not take that for a rollback, because a restored state directory has the older image too |
+
+## Seeds from 410,000,000
+
+A seed takes 0.3 to 0.5 core-seconds in one long-lived JVM with the parallel collector, without disk or log. The profile is flat: a third is the oracle's reading of every device's state,
+and most of the rest is the product's commits. An index of the oracle's writes, the removal of a regular expression and smaller bitmaps gained little, so the seeds were not made cheaper by checking less.
+
+| Build | `FILES` | `DISKS` | Failed |
+|---|---|---|---|
+| `55c1859c` | 9,000 from 410,000,000 | 7,000 from 420,000,000 | 4 |
+| Two builds shortly before `8f44cb7b` | 16,000 from 411,000,000 and 412,000,000 | 13,000 from 421,000,000 and 422,000,000 | 7 |
+| `145b9dae` with the change of `931e87d6` | 8,000 from 413,000,000 | 7,000 from 423,000,000 | 1 |
+| `f3a4216b` with the fix of the simulated watcher | 7,000 from 414,000,000 | 5,000 from 424,000,000 | 2 |
+
+The counts are rounded down to thousands.
+
+| Seed | Trace | Result |
+|---|---|---|
+| `DISKS` 420003565 | A salvaged edit arrived before the concurrent edit that had superseded its parent | Fixed: it depends on that edit. `SalvageTest.copyDependsOnTheConcurrentEditThatSupersededItsParent` |
+| `DISKS` 420004530 | An edge was withdrawn while another device resolved a conflict between the two files' values | Fixed: the edge is restored. `RestoredVolumeTest.bothFilesKeepAResolutionThatWasConcurrentWithTheRestoration` |
+| `DISKS` 421001822 | A directory was as old as a deletion, and got copies of the deleted files much later | Fixed: a selection is dated by its files. `ArrivalEvidenceTest.directoryThatIsAsOldAsTheDeletionAndFilledDaysLaterGetsNoTag` |
+| `DISKS` 422000134 | The record of a file's inode had a timestamp in the future, which hid a rotation | Fixed: its content version dates it. `HostClockSkewTest.rotatedCopyIsFollowedThoughTheInodeWasRecordedInTheFuture`. Only the seed was run without the fix |
+| `DISKS` 424002335 | A read-only disk returned between a probe's readings of another disk's root and of the sample. It passed for a copy, so a deletion waited for `volume accept` | Fixed: the root is read again. `SwappedDiskTest.diskThatReturnsDuringTheCheckOfAnotherIsNotTakenForACopy` |
+| `FILES` 414000630 | A damaged checkpoint held the only record and anchor of a directory, whose later rating was salvaged | [Defined](bugs/salvaged-note-without-anchor-stays-missing.md): the rating is listed as missing, without a name. The oracle cannot attribute it |
+| `CLOCKS` 910072 | A copy was as old as the skew between two clocks | Fixed: the arrival of the deletion confirms the skew. `ArrivalEvidenceTest.copyThatIsAsOldAsTheClockSkewGetsNoTag` |
+| `FILES` 410003418; `DISKS` 510001086 | A directory moved into its backup | [Defined](bugs/undecidable-moves.md). The oracle excuses only the first, whose backup has the directory's name |
+| `FILES` 411000406 | Without birth times, a scanned copy replaced its directory, and a file in it was rotated | [Defined](bugs/undecidable-moves.md). The oracle does not excuse it |
+| `DISKS` 420003535 | A resolution left with its values when their edge was withdrawn | The oracle: a resolution names no entry |
+| `FILES` 411005068 | A detachment left a value on the ID that an entry had while it was excluded | The oracle lacked that ID |
+| `FILES` 411005187, 412006805, 412007163 | A scan repeated a lost revision exactly | The stricter `MarkedVolumesHaveOneWriter` took it for a salvaged copy |
+| `DISKS` 423002308 | A flush of the simulated watcher did not deliver the notifications of an unmount, as inotify's does | The simulator |
+
+`CLOCKS` 910072 and `DISKS` 510001086 are from other runs.
+
+The simulator found 15 of the 16 faults that were planted for `FILES` and `DISKS`, each within 160 seeds. It missed `renumber-drive-on-each-host` in 300 seeds, and so did the unit tests:
+a drive's log of inodes now prevents the history that this code repairs. `RenamedEntriesTest` now also runs without the log.
 
 ## The oracle's exemptions
 
 An entry that was ignored and then renamed had to keep nothing. It must now keep its annotations if its inode is still in its volume.
-`MarkedVolumesHaveOneWriter` still admits a losing renewal of a content version. A waiting device [needs that revision](single-writer.md#reads-while-a-device-waits) to serve unverified bytes.
+The oracle excuses a move into a backup of the same name, and the rotation of a file with a scanned hard link. Rarer defined outcomes fail their seeds and are traced by hand, because each rule can hide a fault.
+
+`MarkedVolumesHaveOneWriter` admits a concurrent renewal of a content version, but in no state may it win against another kind of revision. A waiting device [needs that revision](single-writer.md#reads-while-a-device-waits) to serve unverified bytes.
+A salvaged copy is checked as its original.

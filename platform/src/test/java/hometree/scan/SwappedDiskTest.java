@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Revision;
@@ -250,6 +251,29 @@ class SwappedDiskTest extends ScanTestBase {
 
     assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
     assertThat(laptop.listEntries()).containsOnlyKeys("DCIM");
+  }
+
+  @Test
+  void diskThatReturnsDuringTheCheckOfAnotherIsNotTakenForACopy() throws IOException {
+    laptop.faults.isReadOnly = true;
+    attachFiles("one", "two", "deleted");
+    Path recordedRoot = Files.move(disk, temporary.resolve("recorded"));
+    Files.delete(recordedRoot.resolve("deleted"));
+    writeFile("one", "another file");
+    assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
+    laptop.faults.beforeReadingStatus =
+        path -> {
+          if (!path.isRoot() && Files.exists(recordedRoot)) {
+            unplugDisk();
+            Files.move(recordedRoot, disk);
+          }
+        };
+
+    waitUntil("the recorded disk has returned", () -> !Files.exists(recordedRoot));
+    laptop.rescan();
+
+    assertThat(laptop.rescan().problems()).isEmpty();
+    assertThat(laptop.listEntries()).containsOnlyKeys("one", "two");
   }
 
   @Test

@@ -339,7 +339,8 @@ public final class VolumeGuard {
       if ((foreignMarker != null && isOtherLocalVolume(snapshot, foreignMarker, root))
           || !RecordedFiles.matchesDisk(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT)
           || !(RecordedFiles.hasFiles(snapshot, attachment.volume())
-              || matchesRecordsWithoutFiles(snapshot, latest, root))) {
+              || matchesRecordsWithoutFiles(snapshot, latest, root))
+          || !isStillMounted(root)) {
         return false;
       }
       mounts.getUnconfirmedDisks().addDisk(attachment.volume());
@@ -347,6 +348,12 @@ public final class VolumeGuard {
     } catch (IOException e) {
       throw createReadFailure(e);
     }
+  }
+
+  /** A probe holds no root, so its sample may be from a disk that has replaced {@code root}. */
+  private boolean isStillMounted(FileStatus root) {
+    FileStatus current = readRoot();
+    return current.identity() == root.identity() && current.mountId() == root.mountId();
   }
 
   /**
