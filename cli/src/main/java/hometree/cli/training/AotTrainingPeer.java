@@ -16,8 +16,7 @@ import java.util.function.BooleanSupplier;
  * of that device. See {@code scripts/train-aot-caches.sh}.
  */
 final class AotTrainingPeer {
-  private static final int TRANSACTION_COUNT = 36;
-  private static final int LAST_REVISION_INDEX = 14;
+  private static final int TRANSACTION_COUNT = 30;
   private static final int SINGLE_EDIT_COUNT = 300;
   private static final int IDLE_BROWSING_ROUND_COUNT = 100;
   private static final int MAX_POLL_COUNT = 600;
@@ -54,9 +53,7 @@ final class AotTrainingPeer {
   private void writeBacklog(Replica replica) {
     AotTrainingVolume volume = new AotTrainingVolume(replica, "volume");
     for (int index = 0; index < TRANSACTION_COUNT; index++) {
-      // Batches are stripped until the link has been measured as fast.
-      replica.write(
-          index > 1 && index < LAST_REVISION_INDEX ? volume::reviseFiles : volume::writeFiles);
+      replica.write(volume::writeFiles);
       browseTree();
     }
     for (int index = 0; index < SINGLE_EDIT_COUNT; index++) {

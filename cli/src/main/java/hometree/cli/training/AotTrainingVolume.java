@@ -1,7 +1,6 @@
 package hometree.cli.training;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import hometree.codec.BodyCodec;
 import hometree.model.Body;
@@ -12,20 +11,14 @@ import hometree.model.RecordType;
 import hometree.model.Volume;
 import hometree.replica.Replica;
 import hometree.replica.Transaction;
-import hometree.tree.identity.Anchor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.UUID;
 
 /** Writes the records of a volume that is on no disk, for the training of the AOT cache. */
 final class AotTrainingVolume {
   private static final int FILES_PER_TRANSACTION = 3000;
   private static final int FILES_PER_DIRECTORY = 50;
-
-  /** Names that patterns of clutter match, and one with an extension of two kinds. */
-  private static final List<String> RARE_NAMES =
-      List.of("package.json", "build", "node_modules", "setup.py", ".hidden", "clip.ts");
 
   private final Random random = new Random(1);
   private final List<Id> files = new ArrayList<>();
@@ -51,38 +44,6 @@ final class AotTrainingVolume {
     return directory;
   }
 
-  /**
-   * Gives some files a capture date, and moves or annotates others. These changes repeat values
-   * that a receiver holds, so they travel stripped.
-   */
-  Id reviseFiles(Transaction transaction) {
-    Id directory = transaction.create(createBody(RecordType.DIRECTORY, volume, Id.NONE));
-    for (int index = 0; index < FILES_PER_TRANSACTION; index++) {
-      Id file = files.get(random.nextInt(files.size()));
-      Body old = requireNonNull(transaction.findState(RecordKey.ofEntity(file))).winner().body();
-      Anchor anchor = index % 3 == 0 ? Anchor.describeEntry(transaction.getSnapshot(), file) : null;
-      if (anchor != null) {
-        anchor.writeTo(transaction, file);
-        transaction.put(new RecordKey(file, Fields.TAG_PREFIX + index % 2), Body.ofText(""));
-      } else if (!old.deleted()) {
-        boolean isMove = index % 7 == 0;
-        long taken = isMove ? old.takenSeconds() : old.modifiedMillis() / 1000 - index % 5;
-        transaction.put(
-            RecordKey.ofEntity(file),
-            new Body(
-                old.type(),
-                false,
-                isMove ? directory : old.parent(),
-                old.data(),
-                old.size(),
-                old.modifiedMillis(),
-                taken,
-                file));
-      }
-    }
-    return directory;
-  }
-
   Id editFile(Transaction transaction) {
     return editFile(transaction, volume);
   }
@@ -99,18 +60,11 @@ final class AotTrainingVolume {
 
   private Body createBody(RecordType type, Id parent, Id contentVersion) {
     long modified = random.nextLong(1L << 41);
-    byte[] name = createName().getBytes(UTF_8);
+    byte[] name =
+        ("IMG_" + random.nextInt(100_000) + (random.nextBoolean() ? ".jpg" : ".pdf"))
+            .getBytes(UTF_8);
     long taken = contentVersion.isNone() ? Body.NO_DATE : modified / 1000;
     return new Body(
         type, false, parent, name, random.nextInt(1 << 24), modified, taken, contentVersion);
-  }
-
-  private String createName() {
-    return switch (random.nextInt(20)) {
-      case 0 -> new UUID(random.nextLong(), random.nextLong()) + ".heic";
-      case 1 -> "Résumé %d (0%d)".formatted(random.nextInt(100), random.nextInt(10));
-      case 2 -> RARE_NAMES.get(random.nextInt(RARE_NAMES.size()));
-      default -> "IMG_" + random.nextInt(100_000) + (random.nextBoolean() ? ".jpg" : ".pdf");
-    };
   }
 }
