@@ -296,19 +296,25 @@ public final class Compactor {
     runJob(
         "compacting the index",
         () -> {
-          IndexCompaction current = compaction != null ? compaction : new IndexCompaction(snapshot);
-          compaction = null;
-          try {
-            Runnable replaceTable = replica.prepareReplacement(current, checkCancelled);
-            LOG.info(
-                "compacted the index in {} ms",
-                environment.getMonotonicMillis() - compactionStartMillis);
-            return replaceTable;
-          } catch (CancellationException e) {
-            compaction = current;
-            throw e;
+          synchronized (replica.secondIndexLock) {
+            return continueCompaction(snapshot, checkCancelled);
           }
         });
+  }
+
+  /** Returns the action that replaces the table. */
+  private Runnable continueCompaction(ReplicaSnapshot snapshot, Runnable checkCancelled) {
+    IndexCompaction current = compaction != null ? compaction : new IndexCompaction(snapshot);
+    compaction = null;
+    try {
+      Runnable replaceTable = replica.prepareReplacement(current, checkCancelled);
+      LOG.info(
+          "compacted the index in {} ms", environment.getMonotonicMillis() - compactionStartMillis);
+      return replaceTable;
+    } catch (CancellationException e) {
+      compaction = current;
+      throw e;
+    }
   }
 
   private void writeCheckpoint(ReplicaSnapshot snapshot, Runnable checkCancelled) {

@@ -105,6 +105,13 @@ public final class Replica {
 
   public final Environment environment;
   public final ReplicaStorage storage;
+
+  /**
+   * Held by a compaction and by {@link #verify}, before the lock of {@link #storage}. Each builds a
+   * second index, and a small heap has no room for both.
+   */
+  final Object secondIndexLock = new Object();
+
   public final BatchQueue receivedBatches;
 
   final IndexScrubber scrubber;
@@ -311,12 +318,14 @@ public final class Replica {
 
   /**
    * Loads the store's records, on the calling thread, and compares each with the live index. A
-   * damaged index is then rebuilt in the background.
+   * damaged index is then rebuilt in the background. It first waits for a running compaction.
    *
    * @return one line for each problem; empty if the store and the index agree
    */
   public List<String> verify() {
-    return storage.verify(this::getSnapshot, MemoryLimits.MAX_COMPARED_RECORDS);
+    synchronized (secondIndexLock) {
+      return storage.verify(this::getSnapshot, MemoryLimits.MAX_COMPARED_RECORDS);
+    }
   }
 
   /** Stores the index for the next start, if that saves time, and stops storing it. */

@@ -271,11 +271,12 @@ public final class ReplicaStorage {
 
   /** {@code maxRecordCount} is that of {@link StoreComparison#requireEqualRecords}. */
   synchronized List<String> verify(Supplier<ReplicaSnapshot> snapshots, long maxRecordCount) {
-    ReplicaSnapshot live = snapshots.get();
     List<String> problems = new ArrayList<>();
     try {
       store.verifyChecksums();
       log.forEachEntry((last, bytes) -> verifyLogEntry(last, bytes, problems));
+      // By now a compaction that this call has waited for has replaced the table.
+      ReplicaSnapshot live = snapshots.get();
       live.getTable().verifyPages(() -> {});
       StoreComparison.requireEqualRecords(live, maxRecordCount, range -> loadRange(live, range));
     } catch (HometreeException e) {

@@ -15,7 +15,9 @@ import hometree.store.log.ChangeLog;
 import hometree.sync.TestNetwork;
 import hometree.sync.TestNetwork.Device;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,38 @@ class CompactorTest {
     assertThat(isPublishedAtAdoption).containsExactly(false);
     assertThat(device.replica.getGarbageRowCount()).isZero();
     assertThat(countFiles(device)).as("written during the preparation").isEqualTo(1);
+  }
+
+  @Test
+  void verificationWaitsForARunningCompaction() throws Exception {
+    Device device = network.start(0);
+    FutureTask<List<String>> verification = new FutureTask<>(device.replica::verify);
+    List<Thread.State> states = new ArrayList<>();
+    device.replica.setIndexPreparer((_, _) -> {
+      Thread thread = Thread.ofPlatform().start(verification);
+      while (thread.isAlive() && !isBlockedInVerify(thread)) {
+        Thread.onSpinWait();
+      }
+      states.add(thread.getState());
+      return () -> {};
+    });
+    network.write(
+        device,
+        transaction ->
+            IntStream.rangeClosed(0, Limits.DEFAULT.minGarbageRows() + 1)
+                .mapToObj(i -> transaction.put(RecordKey.ofHousehold("n"), Body.ofText("" + i)))
+                .toList());
+    network.runFor(7000);
+
+    assertThat(states).containsExactly(Thread.State.BLOCKED);
+    assertThat(verification.get()).isEmpty();
+  }
+
+  private static boolean isBlockedInVerify(Thread thread) {
+    return thread.getState() == Thread.State.BLOCKED
+        && Arrays.stream(thread.getStackTrace())
+            .limit(1)
+            .anyMatch(frame -> frame.getMethodName().equals("verify"));
   }
 
   @Test
