@@ -53,7 +53,7 @@ final class EntryEditor {
       host.requireParent(path);
     }
     host.requireListed(path);
-    try (Quotas.Reservation _ = existing == null ? quotas.reserveEntry(uploader, path, 0) : null) {
+    try (Quotas.Reservation _ = existing == null ? reserveDirectory(path, path) : null) {
       host.disk().applyChange(new FileChange.CreateDirectory(path));
       return recordChanges(
           List.of(expectEntry(existing == null ? Status.CREATED : Status.UNCHANGED, path, null)));
@@ -102,11 +102,12 @@ final class EntryEditor {
                 Objects.requireNonNull(records.findPath(row)), copy.source(), copy.path());
         UploadPaths.requireWritable(uploader, path);
         if (entry.body().type() == RecordType.DIRECTORY) {
-          releases.add(quotas.reserveEntry(uploader, copy.path(), 0)::close);
+          releases.add(reserveDirectory(copy.path(), path)::close);
           changes.add(new FileChange.CreateDirectory(path));
         } else if (entry.body().type() == RecordType.FILE) {
           Transfer file = LocalCopies.stageCopy(host, quotas, uploader, entry, copy.path());
           releases.add(file::close);
+          file.getReservation().expectRecord(path, records.findEntry(path));
           FileOffer offer = new FileOffer(path, 0, entry.body().modifiedMillis(), null);
           digests.put(path, Objects.requireNonNull(file.finishFile(offer).sha256()));
           changes.add(new FileChange.Put(file.getFile(), path, null));
@@ -148,6 +149,13 @@ final class EntryEditor {
         files.stream()
             .map(file -> expectEntry(Status.CREATED, file.path(), host.hashFile(file.path())))
             .toList());
+  }
+
+  /** Reserves the directory {@code path}, and the missing parents of its ancestor {@code top}. */
+  private Quotas.Reservation reserveDirectory(VolumePath top, VolumePath path) {
+    Quotas.Reservation reservation = quotas.reserveEntry(uploader, top, 0);
+    reservation.expectRecord(path, records.findEntry(path));
+    return reservation;
   }
 
   private IntList listCopiedRows(Operation.Copy copy, Revision source) {

@@ -1,7 +1,6 @@
 package hometree.upload;
 
 import hometree.managed.FileChange;
-import hometree.managed.StagedFile;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -37,11 +36,11 @@ final class FileCommitter {
    */
   record PendingFile(
       FileOffer offer,
-      @Nullable StagedFile content,
+      @Nullable Transfer content,
       OnConflict onConflict,
       Id requiredVersion,
       CompletableFuture<Reply> reply) {
-    static PendingFile ofAddition(FileOffer offer, @Nullable StagedFile content) {
+    static PendingFile ofAddition(FileOffer offer, @Nullable Transfer content) {
       return new PendingFile(
           offer, content, OnConflict.ADD_SUFFIX, Id.NONE, new CompletableFuture<>());
     }
@@ -116,6 +115,10 @@ final class FileCommitter {
           file.reply().completeExceptionally(e);
         }
       }
+      plans.forEach((put, plan) ->
+          Objects.requireNonNull(plan.file().content())
+              .getReservation()
+              .expectRecord(put.path(), names.records.findEntry(put.path())));
       for (FileChange.Failure failure : host.disk().applyChanges(List.copyOf(plans.keySet()))) {
         Objects.requireNonNull(plans.remove(failure.change()))
             .file()
@@ -154,7 +157,7 @@ final class FileCommitter {
     } else {
       claimedPaths.add(foldPath(candidates.freePath()));
       plans.put(
-          new FileChange.Put(file.content(), candidates.freePath(), null),
+          new FileChange.Put(file.content().getFile(), candidates.freePath(), null),
           new Plan(file, null, null, false));
     }
   }
@@ -183,7 +186,7 @@ final class FileCommitter {
             && Objects.equals(file.offer().sha256(), host.findVerifiedDigest(previous));
     plans.put(
         new FileChange.Put(
-            Objects.requireNonNull(file.content()),
+            Objects.requireNonNull(file.content()).getFile(),
             path,
             version == null ? null : Versions.getPath(version, path)),
         new Plan(file, previous, version, isRepeat));

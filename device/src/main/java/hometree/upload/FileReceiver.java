@@ -143,7 +143,7 @@ final class FileReceiver {
     PendingFile file =
         new PendingFile(
             transfer.finishFile(write.file()),
-            transfer.getFile(),
+            transfer,
             write.onConflict(),
             write.requiredVersion(),
             new CompletableFuture<>());

@@ -1,7 +1,6 @@
 package hometree.upload;
 
 import hometree.index.RecordTable;
-import hometree.managed.StagedFile;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -145,8 +144,7 @@ final class KnownContent {
       host.requireListed(file.path());
       Transfer copy = LocalCopies.stageCopy(host, quotas, uploader, known, file.path());
       copies.add(copy);
-      StagedFile content = copy.getFile();
-      return submitFile(PendingFile.ofAddition(copy.finishFile(file), content));
+      return submitFile(PendingFile.ofAddition(copy.finishFile(file), copy));
     }
     if (!sha256.equals(host.findVerifiedDigest(known))) {
       throw new HometreeException(ErrorCode.REVISION_CHANGED, knownPath + " has changed");

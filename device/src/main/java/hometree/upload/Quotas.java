@@ -3,9 +3,12 @@ package hometree.upload;
 import hometree.index.RecordTable;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits bytes to one volume. The usage of an upload directory is derived from its records, its
@@ -23,6 +26,7 @@ final class Quotas {
     private final Uploader uploader;
     private final long parentBytes;
     private long reservedBytes;
+    private volatile Predicate<VolumeRecords> isRecorded = _ -> false;
 
     private Reservation(Uploader uploader, long parentBytes) {
       this.parentBytes = parentBytes;
@@ -52,6 +56,19 @@ final class Quotas {
         reservedBytes = Math.min(requiredBytes + extraBytes, availableBytes);
         reservations.add(this);
       }
+    }
+
+    /**
+     * Ends this reservation's effect once {@code path} has a record with other content than {@code
+     * previous}, which then counts in its place. Must precede the change on the disk.
+     */
+    void expectRecord(VolumePath path, @Nullable Revision previous) {
+      isRecorded =
+          records -> {
+            Revision entry = records.findEntry(path);
+            return entry != null
+                && (previous == null || !entry.contentVersion().equals(previous.contentVersion()));
+          };
     }
 
     @Override
@@ -114,7 +131,8 @@ final class Quotas {
     long[] usage = {versions.getUsage(directory)};
     records.forEachDescendant(directory, row -> usage[0] += roundUp(table.getSize(row)));
     for (Reservation reservation : reservations) {
-      if (UploadPaths.isAtOrBelow(reservation.uploader.directory(), directory)) {
+      if (UploadPaths.isAtOrBelow(reservation.uploader.directory(), directory)
+          && !reservation.isRecorded.test(records)) {
         usage[0] += reservation.reservedBytes;
       }
     }

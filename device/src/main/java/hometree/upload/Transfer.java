@@ -90,6 +90,10 @@ final class Transfer implements AutoCloseable {
     return new FileOffer(offer.path(), file.getSize(), offer.modifiedMillis(), sha256);
   }
 
+  Quotas.Reservation getReservation() {
+    return reservation;
+  }
+
   StagedFile getFile() {
     return file;
   }

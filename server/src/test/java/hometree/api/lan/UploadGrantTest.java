@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.api.TestClient;
 import hometree.model.Sha256;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,8 +63,37 @@ class UploadGrantTest extends MembersFixture {
 
     pairClient(nas, ",'upload':''");
     waitForSync(nas, laptop);
-    putFile(createVisitor(laptop), CAMERA, "b.jpg", "photo").assertProblem(403, "forbidden");
+    TestClient visitor = createVisitor(laptop);
+    try {
+      putFile(visitor, CAMERA, "b.jpg", "photo").assertProblem(403, "forbidden");
+    } catch (UncheckedIOException closedConnection) {
+      // The laptop closes its connections once, shortly after the changed grant has arrived.
+      putFile(visitor, CAMERA, "b.jpg", "photo").assertProblem(403, "forbidden");
+    }
     assertThat(disk.resolve("camera").toFile().list()).containsExactly("a.jpg");
+  }
+
+  @Test
+  void concurrentUploadsThatFillTheQuotaExactlyAreAccepted() throws Exception {
+    int fileCount = 16;
+    int fileBytes = 40_960;
+    pairPhone(",'upload':'%s','quota':'%d'".formatted(CAMERA, fileCount * fileBytes));
+    TestClient visitor = createVisitor(desktop);
+    for (int round = 1; round <= 8; round++) {
+      List<Callable<Integer>> uploads = new ArrayList<>();
+      for (int index = 0; index < fileCount; index++) {
+        String name = "%d-%02d".formatted(round, index);
+        uploads.add(() -> putFile(visitor, CAMERA, name, name.repeat(fileBytes / 4)).getStatus());
+      }
+      try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
+        assertThat(executor.invokeAll(uploads)).extracting(Future::resultNow).containsOnly(200);
+      }
+      putFile(visitor, CAMERA, "empty", "").assertProblem(507, "quota_exceeded");
+      for (String name : disk.resolve("camera").toFile().list()) {
+        Files.delete(disk.resolve("camera").resolve(name));
+      }
+      desktop.getClient().sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    }
   }
 
   @Test
