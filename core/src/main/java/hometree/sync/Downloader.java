@@ -51,6 +51,7 @@ final class Downloader {
 
   private static final long STORAGE_RETRY_MILLIS = 1000;
 
+  final BacklogEnds backlogEnds = new BacklogEnds();
   private final Replica replica;
   private final Environment environment;
   private final StreamDirectory directory;
@@ -285,6 +286,8 @@ final class Downloader {
     if (lastSequence - firstMissing.sequence() >= environment.limits().commitChanges()
         && holders.stream().anyMatch(peer -> !peer.isStalled())) {
       load.recordBacklog();
+      backlogEnds.recordRequest(
+          new Id(firstMissing.stream(), lastSequence), environment.getMonotonicMillis());
     }
     List<PeerSession> sources = listSources(download, firstMissing, holders);
     boolean isBulk = lastSequence - firstMissing.sequence() >= environment.limits().bulkChanges();

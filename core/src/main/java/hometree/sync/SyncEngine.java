@@ -290,6 +290,12 @@ public final class SyncEngine {
     return statusPublisher.getStatus();
   }
 
+  /** Returns whether a part of a peer's backlog is still to be applied. Thread-safe. */
+  public boolean isReceivingBacklog() {
+    return downloader.backlogEnds.isAnyMissing(
+        replica.getSnapshot(), environment.getMonotonicMillis());
+  }
+
   /**
    * Returns a status in which each connected peer has stated its vector after this call. A link
    * that died unnoticed, as during a suspend, times out first.

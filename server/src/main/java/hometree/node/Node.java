@@ -223,6 +223,11 @@ public final class Node implements AutoCloseable {
     return peers.engine().getStatus();
   }
 
+  /** Returns whether a part of a peer's backlog is still to be applied. */
+  public boolean isReceivingBacklog() {
+    return peers.engine().isReceivingBacklog();
+  }
+
   /** Like {@link #getSyncStatus}, after a round trip to each connected peer. */
   public SyncStatus probePeers() {
     return Futures.awaitResult(peers.engine().probePeers());

@@ -24,8 +24,7 @@ import org.eclipse.jetty.http.HttpStatus;
  */
 public final class DeltaEndpoints implements Endpoints {
   private static final int BUFFER_BYTES = 16 << 10;
-  private static final int MAX_UNAWAITED_CHANGES = 1000;
-  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final Node node;
   private final PartIndexCache indexes;
@@ -50,11 +49,9 @@ public final class DeltaEndpoints implements Endpoints {
    * next one. A long crawl is urgent only for its first seconds, which bounds the wait.
    */
   private void awaitBacklog() {
-    int maxMissingChanges = MAX_UNAWAITED_CHANGES;
-    while (node.getSyncStatus().missingChanges() > maxMissingChanges
+    while (node.isReceivingBacklog()
         && node.getScheduler().getLoad().hasUrgentBacklog()
         && !Thread.currentThread().isInterrupted()) {
-      maxMissingChanges = 0;
       LockSupport.parkNanos(BACKLOG_POLL_INTERVAL.toNanos());
     }
   }

@@ -35,7 +35,8 @@ export class EntryWindow {
   #handleUpdate;
   #range;
   #isOutdated = true;
-  #loadMillis = 0;
+  #lastLoadMillis = 0;
+  #expectedLoadMillis = 0;
 
   /**
    * @param {ListingQuery} query
@@ -130,7 +131,7 @@ export class EntryWindow {
   reload = coalesceCalls(async () => {
     this.#isOutdated = true;
     await this.#loadRange();
-    await sleep(RELOAD_PAUSE_FACTOR * this.#loadMillis);
+    await sleep(RELOAD_PAUSE_FACTOR * this.#expectedLoadMillis);
   });
 
   /** @param {Anchor[]} anchors */
@@ -160,7 +161,10 @@ export class EntryWindow {
     try {
       const startMillis = performance.now();
       const page = await this.loadPage(offset, limit, anchors, this.#query.sort === "taken");
-      this.#loadMillis = performance.now() - startMillis;
+      const loadMillis = performance.now() - startMillis;
+      // One slow response, such as the first after a start, says nothing about the next.
+      this.#expectedLoadMillis = Math.min(loadMillis, this.#lastLoadMillis);
+      this.#lastLoadMillis = loadMillis;
       this.offset = page.offset;
       this.entries = page.entries;
       this.summary = page;

@@ -33,6 +33,7 @@ import picocli.CommandLine.Spec;
 public final class BenchPhonesCommand implements Callable<Integer> {
   enum Scenario {
     FIRST_SYNC,
+    INDEXING,
     BACKLOG,
     EDIT,
     TABLET,
@@ -107,6 +108,7 @@ public final class BenchPhonesCommand implements Callable<Integer> {
         ObjectNode round =
             switch (scenario) {
               case FIRST_SYNC -> rounds.measureFirstSync();
+              case INDEXING -> rounds.measureIndexing();
               case BACKLOG -> rounds.measureBacklog();
               case EDIT -> rounds.measureEdits();
               case TABLET -> rounds.measureEditsBesideTablet(browsers.getLast());

@@ -120,6 +120,14 @@ final class PhoneScenarios {
     }
   }
 
+  /** Lets every phone finish what it does while it is idle. */
+  ObjectNode measureIndexing() {
+    syncPhones();
+    ObjectNode result = Json.createObject();
+    result.set("ms", Json.toTree(Concurrency.mapInParallel(phones, BenchPhone::writeIndexes)));
+    return result.put("stored_bytes", phones.getFirst().readStoredBytes());
+  }
+
   /** Kills each browser as soon as it lists the backlog, so that it stores nothing later. */
   ObjectNode measureBacklog() {
     household.waitUntilQuiet();
