@@ -1,4 +1,5 @@
 import { getJson } from "../core/api.js";
+import { liveState } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 
 /** Entries loaded on each side of the requested range. */
@@ -7,6 +8,8 @@ const MARGIN_ENTRY_COUNT = 150;
 const MIN_MARGIN_ENTRY_COUNT = 60;
 /** The pause after a reload, relative to its duration, so that a slow rule cannot saturate the device. */
 const RELOAD_PAUSE_FACTOR = 3;
+/** A phone's load is slow for its own reasons, and a sync already precedes each reload. */
+const MAX_PHONE_PAUSE_MILLIS = 250;
 /** The entries at these distances on both sides of the pivot outvote it if it is reordered alone. */
 const ANCHOR_DISTANCES = [1, 40];
 const INDEX_PAST_THE_END = 999_999_999;
@@ -35,8 +38,7 @@ export class EntryWindow {
   #handleUpdate;
   #range;
   #isOutdated = true;
-  #lastLoadMillis = 0;
-  #expectedLoadMillis = 0;
+  #loadMillis = 0;
 
   /**
    * @param {ListingQuery} query
@@ -131,7 +133,8 @@ export class EntryWindow {
   reload = coalesceCalls(async () => {
     this.#isOutdated = true;
     await this.#loadRange();
-    await sleep(RELOAD_PAUSE_FACTOR * this.#expectedLoadMillis);
+    const maxMillis = liveState.hasStoredTree ? MAX_PHONE_PAUSE_MILLIS : Infinity;
+    await sleep(Math.min(maxMillis, RELOAD_PAUSE_FACTOR * this.#loadMillis));
   });
 
   /** @param {Anchor[]} anchors */
@@ -161,10 +164,7 @@ export class EntryWindow {
     try {
       const startMillis = performance.now();
       const page = await this.loadPage(offset, limit, anchors, this.#query.sort === "taken");
-      const loadMillis = performance.now() - startMillis;
-      // One slow response, such as the first after a start, says nothing about the next.
-      this.#expectedLoadMillis = Math.min(loadMillis, this.#lastLoadMillis);
-      this.#lastLoadMillis = loadMillis;
+      this.#loadMillis = performance.now() - startMillis;
       this.offset = page.offset;
       this.entries = page.entries;
       this.summary = page;

@@ -6,6 +6,7 @@ import { deriveNameIndexes, deriveNumberIndexes } from "./index-derivation.js";
 import { countPages } from "./row-cursor.js";
 import { packPage, slicePage, viewPage } from "./row-segment.js";
 import { packSections } from "./stored-value.js";
+import { yieldToLargeSync } from "./sync-priority.js";
 
 /**
  * Each function returns the sections of the indexes `names`, in their order, from the value `source`.
@@ -134,7 +135,9 @@ export class IndexedValues {
    * @param {DERIVATIONS[number]} derivation
    */
   async #computeValues(segment, { source, derive }) {
+    await yieldToLargeSync();
     const value = await this.#cache.readValue(segment, source);
+    await yieldToLargeSync(); // One may have started during the read.
     const pages = Array.from({ length: countPages(segment.rowCount) }, (_, page) =>
       slicePage(value, source, page),
     );

@@ -1,18 +1,21 @@
 // The phone's side of the sync protocol; see the device's `DeltaWriter`. The inventory lists the stored
 // parts, and is written with them, so an interrupted sync resumes. It is the device's tree only when a
 // whole response has been applied.
+/** @import { ByteReader } from "./byte-reader.js" */
 /** @import { ValueCache } from "./value-cache.js" */
 import { splitAnnotationSegment } from "./annotation-segment.js";
 import { BlockValues, listRanks } from "./block-values.js";
-import { ByteReader, decodeText } from "./byte-reader.js";
+import { decodeText } from "./byte-reader.js";
+import { iterateFrames } from "./delta-frames.js";
 import { splitSegment } from "./row-segment.js";
 import { mergeSlots } from "./slot-merge.js";
 import { countSlots } from "./stored-block.js";
 import { mixHash, packSections } from "./stored-value.js";
+import { finishLargeSync, startLargeSync } from "./sync-priority.js";
 
 /** That of the device's `DeltaStream`, and of the stored values. */
 export const FORMAT = 6;
-const LENGTH_BYTES = 4;
+const MIN_LARGE_FRAME_COUNT = 32;
 const MAX_UNSTORED_BYTES = 4 << 20;
 const MAX_UNSTORED_MILLIS = 1500;
 /** A shorter last segment is fetched again with the next change, which merges the two. */
@@ -36,13 +39,17 @@ export function listStoredParts(inventory) {
  * @param {{storedCount: number, totalCount: number}} progress
  */
 export async function fetchDelta(cache, inventory, sendRequest, progress) {
-  for (let [requestCount, acceptsPartial] = [0, true]; requestCount < MAX_REQUEST_COUNT;) {
-    const delta = new StagedDelta(cache, inventory, requestCount === 0);
-    const body = await sendRequest({ ...delta.createRequest(), accepts_partial: acceptsPartial });
-    const result = await delta.applyResponse(body, progress);
-    if (result) return result;
-    if (!acceptsPartial || !delta.isPartial) requestCount++;
-    acceptsPartial = false;
+  try {
+    for (let [requestCount, acceptsPartial] = [0, true]; requestCount < MAX_REQUEST_COUNT;) {
+      const delta = new StagedDelta(cache, inventory, requestCount === 0);
+      const body = await sendRequest({ ...delta.createRequest(), accepts_partial: acceptsPartial });
+      const result = await delta.applyResponse(body, progress);
+      if (result) return result;
+      if (!acceptsPartial || !delta.isPartial) requestCount++;
+      acceptsPartial = false;
+    }
+  } finally {
+    finishLargeSync();
   }
   throw new Error("The device's list of files does not match its checksums.");
 }
@@ -125,6 +132,7 @@ class StagedDelta {
     if (header.format !== FORMAT)
       throw new Error("The device has another version of this page. Close it and open it again.");
     this.isPartial = Boolean(header.partial);
+    if (this.isPartial || header.expected_keys.length >= MIN_LARGE_FRAME_COUNT) startLargeSync();
     // These reads share a transaction, and overlap with the download.
     for (const key of header.expected_keys) this.#loadPrevious(key).catch(() => null); // The frame's own read reports it.
     this.#lastWrite.millis = performance.now();
@@ -267,30 +275,4 @@ function readJson(reader) {
 
 function createPartId() {
   return btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(9))));
-}
-
-/**
- * Yields frames that are valid until the next one: new memory costs a page fault for each 4 KB.
- * @param {ReadableStream<Uint8Array>} body
- */
-async function* iterateFrames(body) {
-  const reader = body.getReader();
-  let buffer = new Uint8Array(LENGTH_BYTES);
-  let [target, filledLength, isLength] = [buffer, 0, true];
-  try {
-    for (let piece; (piece = (await reader.read()).value);) {
-      while (piece.length > 0) {
-        const count = Math.min(piece.length, target.length - filledLength);
-        target.set(piece.subarray(0, count), filledLength);
-        piece = piece.subarray(count);
-        if ((filledLength += count) < target.length) break;
-        if (!isLength) yield new ByteReader(target);
-        const length = isLength ? new DataView(target.buffer).getUint32(0) : LENGTH_BYTES;
-        if (length > buffer.length) buffer = new Uint8Array(2 * length);
-        [target, filledLength, isLength] = [buffer.subarray(0, length), 0, !isLength];
-      }
-    }
-  } finally {
-    reader.cancel().catch(() => null); // A failed stream has already reported its error.
-  }
 }
