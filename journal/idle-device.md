@@ -35,5 +35,22 @@ Of the memory, 57 MB were the AOT cache: the JVM maps it at a random address and
 |---|---|
 | `ParallelGCThreads=4` | Five fewer threads and no CPU time. It would oversubscribe two cores, and the JVM has no option for a maximum |
 | `G1HeapRegionSize=2m`; `-Xms32m` | 144 to 151 MB either way |
-| Link readers on virtual threads | Not built. A parked reader costs no CPU time, and the JDK's pollers and carriers would replace the readers of a household of six one for one |
+| Link readers on virtual threads | Not built at first. A parked reader costs no CPU time, and the JDK's pollers and carriers would replace the readers of a household of six one for one |
 | Advancing a volume's "last seen" time without a probe | It bounds when a file was deleted, and would be false after an unnoticed swap of the root |
+
+## Threads under load
+
+A household of 13 under a light load had 70 to 110 threads per device, so 500 devices would have needed 45,000 process IDs. A thread dump had 13 link readers, 12 servers of idle content streams, and 40 idle workers that dials had left:
+an attempt takes two or three threads. The streams exist because a listing asks every owner for its volumes' state.
+
+| Change, each on top of the last | Threads per device, 27 to 47 devices under load |
+|---|---|
+| Before | 69 to 112 |
+| The transport's tasks on virtual threads; a content stream keeps a platform thread from its first read | 59 to 65 |
+| Idle workers end after 3 s, one `Cleaner`, no finalizer thread, and the fleet's [compact JVM](500-devices.md) | 42 to 50 |
+| A content stream has a platform thread only until it pauses for 1 s | 37 to 48; 35 in an idle fleet of 500 |
+
+So the virtual threads that the table above rejects were built after all: they gain nothing in an idle household of six, and half of the threads in a busy one.
+
+- A virtual thread is not preempted, and native calls hold its carrier. Reads and uploads therefore run on platform threads, a tunnel yields after each full buffer, and there are two carriers more than processors, up to 10.
+- With the JDK's default pollers a message wakes three threads instead of one. At a load of 200, edits took 15 to 25% longer at the median. With `jdk.pollerMode=SYSTEM_THREADS` it wakes two.

@@ -8,8 +8,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.runtime.PageMemory;
+import hometree.runtime.ProcessCleaner;
 import java.io.IOException;
-import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -40,7 +40,6 @@ public final class FileImageStore implements ImageStore {
   public static final String MANIFEST_NAME = "manifest";
 
   private static final Logger LOG = LoggerFactory.getLogger(FileImageStore.class);
-  private static final Cleaner CLEANER = Cleaner.create();
   private static final String PAGE_SUFFIX = ".page";
 
   /** An image is optional, so it leaves this much free space to the log. */
@@ -90,7 +89,7 @@ public final class FileImageStore implements ImageStore {
   public Page allocateColumnPage(int byteCount) {
     long id = PageFile.getFileId(ThreadLocalRandom.current().nextLong());
     PageFile file = createFile(id, byteCount);
-    CLEANER.register(file, () -> deleteFileIfUnused(id));
+    ProcessCleaner.INSTANCE.register(file, () -> deleteFileIfUnused(id));
     return file.allocatePage();
   }
 

@@ -7,9 +7,9 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import hometree.runtime.PageMemory;
+import hometree.runtime.ProcessCleaner;
 import hometree.runtime.ResourceBudget;
 import java.io.IOException;
-import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class OffHeapPageAllocator implements PageAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(OffHeapPageAllocator.class);
-  private static final Cleaner CLEANER = Cleaner.create();
   private static final int LARGE_PAGE_SHIFT = 16;
   private static final int SMALL_PAGE_SHIFT = 14;
   private static final long BASE_HEAP_BYTES = 192 << 20;
@@ -104,7 +103,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
   private ByteBuffer allocateAnonymous(int byteCount) {
     remainingAnonymousBytes -= byteCount;
     ByteBuffer page = ByteBuffer.allocateDirect(byteCount);
-    CLEANER.register(page, () -> releaseAnonymousBytes(byteCount));
+    ProcessCleaner.INSTANCE.register(page, () -> releaseAnonymousBytes(byteCount));
     return page;
   }
 
@@ -120,7 +119,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
       return PageMemory.allocateBuffer(byteCount);
     }
     slabBytes += byteCount;
-    CLEANER.register(mapped, () -> releaseSlabBytes(byteCount));
+    ProcessCleaner.INSTANCE.register(mapped, () -> releaseSlabBytes(byteCount));
     return mapped;
   }
 

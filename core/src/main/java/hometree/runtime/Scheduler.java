@@ -55,7 +55,7 @@ public final class Scheduler {
     return switch (workClass) {
       case INTERACTIVE -> interactiveExecutor;
       case REPLICATION -> replicationExecutor;
-      case MAINTENANCE, BLOCKING -> task -> execute(workClass, task);
+      case MAINTENANCE, BLOCKING, NETWORK -> task -> execute(workClass, task);
     };
   }
 

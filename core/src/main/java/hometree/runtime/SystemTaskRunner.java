@@ -1,11 +1,15 @@
 package hometree.runtime;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
@@ -18,14 +22,37 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class SystemTaskRunner implements TaskRunner {
-  /** Longer than the longest poll interval, so that a poll creates no thread. */
-  private static final Duration THREAD_IDLE_TIMEOUT = Duration.ofSeconds(15);
+  /** Work that may wait for a disk. */
+  @FunctionalInterface
+  public interface BlockingTask {
+    void run() throws IOException;
+  }
+
+  /** Longer than the poll interval of an active device, whose polls then create no thread. */
+  private static final Duration THREAD_IDLE_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * A blocked state directory can hold two carriers, in a write to the store and one to the log.
+   */
+  private static final int SPARE_CARRIER_COUNT = 2;
+
+  static {
+    // By default a readable socket wakes a poller, a virtual sub-poller and only then its reader.
+    System.getProperties().putIfAbsent("jdk.pollerMode", "SYSTEM_THREADS");
+    System.getProperties()
+        .putIfAbsent(
+            "jdk.virtualThreadScheduler.parallelism",
+            Integer.toString(ResourceBudget.PROCESS.getParallelism() + SPARE_CARRIER_COUNT));
+  }
 
   public static final SystemTaskRunner INSTANCE = new SystemTaskRunner();
 
   /** Gives each task a thread, for I/O that is neither simulated nor ended with a component. */
   public static final Executor BLOCKING_EXECUTOR =
       task -> INSTANCE.execute(WorkClass.BLOCKING, task);
+
+  /** As {@link #BLOCKING_EXECUTOR}, for {@link WorkClass#NETWORK}. */
+  public static final Executor NETWORK_EXECUTOR = task -> INSTANCE.execute(WorkClass.NETWORK, task);
 
   private final List<ExecutorService> pools =
       Arrays.stream(WorkClass.values()).map(SystemTaskRunner::createPool).toList();
@@ -39,6 +66,29 @@ public final class SystemTaskRunner implements TaskRunner {
   /** Runs {@code task} on {@link #BLOCKING_EXECUTOR} after {@code delay}. */
   public static void executeAfter(Duration delay, Runnable task) {
     INSTANCE.startTimer(delay.toNanos(), () -> BLOCKING_EXECUTOR.execute(task));
+  }
+
+  /** Runs {@code task} on a platform thread, and waits for it even if interrupted. */
+  public static void runBlocking(BlockingTask task) throws IOException {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    BLOCKING_EXECUTOR.execute(() -> {
+      try {
+        task.run();
+        result.complete(true);
+      } catch (IOException | RuntimeException | Error e) {
+        result.completeExceptionally(new CompletionException(e));
+      }
+    });
+    try {
+      result.join();
+    } catch (CompletionException e) {
+      switch (e.getCause()) {
+        case IOException failure -> throw failure;
+        case RuntimeException failure -> throw failure;
+        case Error failure -> throw failure;
+        case null, default -> throw e;
+      }
+    }
   }
 
   @Override
@@ -70,6 +120,9 @@ public final class SystemTaskRunner implements TaskRunner {
 
   private static ExecutorService createPool(WorkClass workClass) {
     String namePrefix = workClass.name().toLowerCase(Locale.ROOT) + "-";
+    if (workClass == WorkClass.NETWORK) {
+      return Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name(namePrefix, 0).factory());
+    }
     return new ThreadPoolExecutor(
         0,
         Integer.MAX_VALUE,

@@ -30,10 +30,10 @@ public final class TaskGroup implements Executor, AutoCloseable {
     this.executor = executor;
   }
 
-  /** Returns a group that gives each task a thread of this process. */
-  public static TaskGroup ofBlockingTasks(String name) {
+  /** Returns a group that gives each task a virtual thread of this process. */
+  public static TaskGroup ofNetworkTasks(String name) {
     Scheduler scheduler = Scheduler.ofSystem();
-    return new TaskGroup(scheduler, name, scheduler.getExecutor(WorkClass.BLOCKING));
+    return new TaskGroup(scheduler, name, scheduler.getExecutor(WorkClass.NETWORK));
   }
 
   @Override

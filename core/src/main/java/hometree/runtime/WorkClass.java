@@ -8,6 +8,11 @@ public enum WorkClass {
   REPLICATION,
   /** Work that nothing waits for. Its jobs pause between time slices while the device is busy. */
   MAINTENANCE,
-  /** Work that mostly waits for a socket, a disk or a commit. It is never queued or paused. */
-  BLOCKING
+  /** Work that mostly waits for a disk or a commit. It is never queued or paused. */
+  BLOCKING,
+  /**
+   * Work that mostly waits for a socket, on a virtual thread. Such threads share a few carriers, so
+   * a task must leave disk I/O to {@link SystemTaskRunner#runBlocking}.
+   */
+  NETWORK
 }

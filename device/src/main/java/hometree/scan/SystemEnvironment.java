@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** The operating system's clocks and threads. */
 public class SystemEnvironment implements ScanEnvironment {
@@ -93,10 +92,7 @@ public class SystemEnvironment implements ScanEnvironment {
 
   @Override
   public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
-    return awaitResult(
-        future
-            .handle((_, _) -> true)
-            .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+    return Futures.awaitCompletion(future, timeout);
   }
 
   @Override

@@ -29,7 +29,7 @@ public final class JoinExchange {
    */
   public static byte[] sendRequest(Tls tls, Invitation invitation, byte[] request) {
     SocketRegistry sockets = new SocketRegistry();
-    try (TaskGroup threads = TaskGroup.ofBlockingTasks("transport");
+    try (TaskGroup threads = TaskGroup.ofNetworkTasks("transport");
         Closeable _ = () -> sockets.setEnabled(false)) {
       Connection connection = new InviterDialer(tls, invitation, threads).connect(sockets);
       connection.setReadTimeout(Acceptor.HANDSHAKE_TIMEOUT);

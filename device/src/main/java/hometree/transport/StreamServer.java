@@ -4,6 +4,7 @@ import hometree.codec.ByteReader;
 import hometree.codec.MalformedDataException;
 import hometree.content.peer.ContentServer;
 import hometree.model.DeviceId;
+import hometree.runtime.SystemTaskRunner;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.TunnelSocket;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class StreamServer {
   private static final Logger LOG = LoggerFactory.getLogger(StreamServer.class);
   private static final int MAX_FORWARDED_JOIN_COUNT = 16;
+  private static final int TUNNEL_BUFFER_BYTES = 16 * 1024;
 
   private final Router router;
   private final StreamDialer dialer;
@@ -32,7 +34,7 @@ final class StreamServer {
   private final Supplier<TransportHandler> handlerSupplier;
   private final Consumer<MeteredSocket> tunnelServer;
 
-  /** A tunnel takes two threads and the buffers of two connections. */
+  /** A tunnel takes two virtual threads and the buffers of two connections. */
   private final Semaphore tunnelPermits = new Semaphore(ContentServer.MAX_STREAM_COUNT);
 
   /** Separate, so that non-members cannot take the tunnels of members. */
@@ -59,8 +61,10 @@ final class StreamServer {
     connection.setReadTimeout(Duration.ZERO);
     switch (request.service()) {
       case CONTENT -> handlerSupplier.get().serveContent(connection.getDevice(), connection);
-      case UPLOAD -> handlerSupplier.get().serveUploads(connection.getDevice(), connection);
-      case PADDING -> InterfaceSelector.sendPadding(connection);
+      case UPLOAD ->
+          SystemTaskRunner.runBlocking(
+              () -> handlerSupplier.get().serveUploads(connection.getDevice(), connection));
+      case PADDING -> SystemTaskRunner.runBlocking(() -> InterfaceSelector.sendPadding(connection));
       case TUNNEL -> {
         if (connection.getRoute() instanceof Route.Chain) {
           throw new ProtocolException("a tunnel cannot carry another tunnel");
@@ -112,10 +116,17 @@ final class StreamServer {
     }
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields does leave its carrier.
   private static void copyBytes(Connection source, Connection target) {
     try (source;
         target) {
-      source.getInput().transferTo(target.getOutput());
+      byte[] buffer = new byte[TUNNEL_BUFFER_BYTES];
+      for (int count; (count = source.getInput().read(buffer)) >= 0; ) {
+        target.getOutput().write(buffer, 0, count);
+        if (count == buffer.length) {
+          Thread.yield(); // A tunnel that never waits would keep its carrier from the links.
+        }
+      }
     } catch (IOException e) {
       LOG.debug("the tunnel from {} has ended: {}", source.getDevice(), e.toString());
     }

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transport implements ContentPeers, AutoCloseable {
   public static final int PROTOCOL_VERSION = Hello.PROTOCOL_VERSION;
 
-  private final TaskGroup threads = TaskGroup.ofBlockingTasks("transport");
+  private final TaskGroup threads = TaskGroup.ofNetworkTasks("transport");
   private final DeviceId localDevice;
   private final TransportStore store;
   private final PeerDirectory directory;

@@ -89,7 +89,7 @@ class AdmissionTest {
   @Test
   void introductionRevealsNoAddressAndAdmitsNoNonMember() {
     DeviceKey nonMember = DeviceKey.generate();
-    try (TaskGroup threads = TaskGroup.ofBlockingTasks("transport");
+    try (TaskGroup threads = TaskGroup.ofNetworkTasks("transport");
         Listener listener = Listener.bind(TransportOptions.ofLoopback(), 0)) {
       PeerDirectory directory =
           new PeerDirectory(HOUSEHOLD, new TransportStore(new MemoryKeyValueStore()));

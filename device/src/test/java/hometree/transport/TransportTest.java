@@ -43,7 +43,7 @@ class TransportTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   private final List<TestEndpoint> endpoints = new ArrayList<>();
-  private final TaskGroup threads = TaskGroup.ofBlockingTasks("transport");
+  private final TaskGroup threads = TaskGroup.ofNetworkTasks("transport");
   private final TestEndpoint first = addEndpoint();
   private final TestEndpoint second = addEndpoint();
 

@@ -50,6 +50,7 @@ public final class HttpListener implements AutoCloseable {
   private static final Duration LOOPBACK_IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private static final Duration TLS_IDLE_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration THREAD_IDLE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
   /** File names contain any character but "/". Handlers decode each segment exactly once. */
@@ -140,6 +141,8 @@ public final class HttpListener implements AutoCloseable {
     QueuedThreadPool threads = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
     threads.setName(tls == null ? "http" : "https");
     threads.setDaemon(true);
+    threads.setIdleTimeout((int) THREAD_IDLE_TIMEOUT.toMillis());
+    threads.setMaxEvictCount(MAX_THREADS);
     threads.setStopTimeout(STOP_TIMEOUT.toMillis());
     if (Platform.detectPlatform().confinesSelectorsToOneThread()) {
       // Jetty passes its selector only to reserved threads.

@@ -8,7 +8,7 @@ import hometree.runtime.WorkClass;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /** The background work of a device that belongs to no single service. */
@@ -27,7 +27,7 @@ record NodeJobs(
     // Peers must be gone before the services that answer them close.
     resources.add(peers.devices()::saveKnownMembers);
     resources.add(peers.transport());
-    var _ =
+    CompletableFuture<?> firstContacts =
         peers
             .transport()
             .start(
@@ -37,9 +37,9 @@ record NodeJobs(
                     content.service(),
                     volumes.uploads(),
                     peers.invitations(),
-                    peers.devices()))
-            .orTimeout(STARTUP_GRACE.toMillis(), TimeUnit.MILLISECONDS)
-            .whenComplete((_, _) -> peers.engine().endStartupGrace());
+                    peers.devices()));
+    scheduler.startTimer(STARTUP_GRACE, () -> firstContacts.cancel(false));
+    var _ = firstContacts.whenComplete((_, _) -> peers.engine().endStartupGrace());
     resources.add(peers.engine().startTimer());
     Job meteredCheck = resources.add(peers.meteredLink().startChecks(scheduler));
     try {

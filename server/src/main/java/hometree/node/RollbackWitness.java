@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -138,9 +137,7 @@ final class RollbackWitness implements AutoCloseable {
     long nowNanos = System.nanoTime();
     long timeoutNanos =
         Math.min(deadlineNanos - nowNanos, write.startNanos + EDIT_TIMEOUT.toNanos() - nowNanos);
-    Futures.awaitResult(
-        CompletableFuture.allOf(write.task)
-            .completeOnTimeout(null, timeoutNanos, TimeUnit.NANOSECONDS));
+    awaitTask(write.task, Duration.ofNanos(timeoutNanos));
   }
 
   @Override
@@ -161,9 +158,14 @@ final class RollbackWitness implements AutoCloseable {
   }
 
   private void awaitTasks(Duration timeout) {
-    Futures.awaitResult(
-        CompletableFuture.allOf(tasks.values().toArray(CompletableFuture<?>[]::new))
-            .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+    awaitTask(
+        CompletableFuture.allOf(tasks.values().toArray(CompletableFuture<?>[]::new)), timeout);
+  }
+
+  private static void awaitTask(CompletableFuture<?> task, Duration timeout) {
+    if (Futures.awaitCompletion(task, timeout)) {
+      Futures.awaitResult(task);
+    }
   }
 
   private synchronized void updateFiles(boolean isStopping) {

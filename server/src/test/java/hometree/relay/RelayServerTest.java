@@ -49,7 +49,7 @@ class RelayServerTest {
 
   @TempDir Path directory;
 
-  private final TaskGroup threads = TaskGroup.ofBlockingTasks("relay test");
+  private final TaskGroup threads = TaskGroup.ofNetworkTasks("relay test");
   private final SocketRegistry sockets = new SocketRegistry();
   private RelayHome home;
   private RelayServer relay;

@@ -125,7 +125,7 @@ public final class ConnectionPool implements AutoCloseable {
   private PeerConnection openConnection(IdleTimeout timeout) throws IOException {
     DeviceId device = timeout.device();
     CompletableFuture<PeerConnection> opened = new CompletableFuture<>();
-    SystemTaskRunner.BLOCKING_EXECUTOR.execute(() -> {
+    SystemTaskRunner.NETWORK_EXECUTOR.execute(() -> {
       try {
         ContentStream stream = peers.openStream(device, OPEN_TIMEOUT);
         opened.complete(new PeerConnection(device, stream, peers, throttle));

@@ -12,6 +12,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 
 /**
@@ -42,6 +43,21 @@ final class FrameChannel implements AutoCloseable {
 
   void setReadTimeout(Duration timeout) throws IOException {
     stream.setReadTimeout(timeout);
+  }
+
+  /**
+   * Returns whether a frame begins, or the stream ends, within {@code timeout}. Consumes nothing.
+   */
+  boolean awaitFrame(Duration timeout) throws IOException {
+    setReadTimeout(timeout);
+    input.mark(1);
+    try {
+      var _ = input.read();
+    } catch (SocketTimeoutException _) {
+      return false;
+    }
+    input.reset();
+    return true;
   }
 
   Header readHeader(int maxLength) throws IOException {

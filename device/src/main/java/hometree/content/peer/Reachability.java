@@ -144,7 +144,7 @@ public final class Reachability {
     long dueNanos = state.refreshDueNanos.get();
     if (nowNanos - dueNanos >= 0
         && state.refreshDueNanos.compareAndSet(dueNanos, nowNanos + REFRESH_INTERVAL.toNanos())) {
-      SystemTaskRunner.BLOCKING_EXECUTOR.execute(() -> refreshHost(host, state));
+      SystemTaskRunner.NETWORK_EXECUTOR.execute(() -> refreshHost(host, state));
     }
     return state;
   }

@@ -16,13 +16,14 @@ import hometree.model.HometreeException;
 import hometree.runtime.SystemTaskRunner;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The server side of one content stream. One thread runs it. */
+/** The server side of one content stream. One thread at a time runs it. */
 final class ServerSession {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSession.class);
 
@@ -33,6 +34,9 @@ final class ServerSession {
   private static final int PADDED_HEARTBEAT_BYTES = 1460;
 
   private static final int HEARTBEATS_PER_PADDING = 10;
+
+  /** How long a platform thread waits for the next request. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(1);
 
   private record OpenFile(ContentKey key, ChunkReader reader) {}
 
@@ -58,13 +62,19 @@ final class ServerSession {
     this.throttle = throttle;
   }
 
-  /** Answers requests until the stream ends or violates the protocol. */
+  /**
+   * Answers requests until the stream ends or violates the protocol. Every device that lists keeps
+   * a stream for volume reports, so only requests that may wait for a disk take a platform thread.
+   */
   void run() {
     try {
-      channel.setReadTimeout(Protocol.IDLE_TIMEOUT);
-      while (true) {
-        Header header = channel.readHeader(Protocol.MAX_REQUEST_BYTES);
-        answerRequest(header.type(), new ByteReader(channel.readPayload(header.length())));
+      while (channel.awaitFrame(Protocol.IDLE_TIMEOUT)) {
+        Header header = readHeader();
+        if (header.type() == FrameType.REPORT_VOLUMES && openFile == null) {
+          answerRequest(header);
+        } else {
+          SystemTaskRunner.runBlocking(() -> answerUntilPause(header));
+        }
       }
     } catch (ProtocolException | HometreeException e) {
       LOG.warn("closing a content stream from device {}: {}", device, e.getMessage());
@@ -72,9 +82,23 @@ final class ServerSession {
       LOG.debug("a content stream from device {} ended: {}", device, e.toString());
     } finally {
       channel.close();
-      closeFile();
+      if (openFile != null) {
+        SystemTaskRunner.BLOCKING_EXECUTOR.execute(this::closeFile);
+      }
       markIdle();
     }
+  }
+
+  private void answerUntilPause(Header first) throws IOException {
+    answerRequest(first);
+    while (channel.awaitFrame(MAX_PAUSE)) {
+      answerRequest(readHeader());
+    }
+  }
+
+  private Header readHeader() throws IOException {
+    channel.setReadTimeout(Protocol.IDLE_TIMEOUT);
+    return channel.readHeader(Protocol.MAX_REQUEST_BYTES);
   }
 
   private synchronized void sendHeartbeatIfBusy(int paddingBytes) {
@@ -91,7 +115,9 @@ final class ServerSession {
   private synchronized void scheduleHeartbeat() {
     if (busy && !isHeartbeatScheduled) {
       isHeartbeatScheduled = true;
-      SystemTaskRunner.executeAfter(Protocol.HEARTBEAT_INTERVAL, this::sendScheduledHeartbeat);
+      SystemTaskRunner.INSTANCE.startTimer(
+          Protocol.HEARTBEAT_INTERVAL.toNanos(),
+          () -> SystemTaskRunner.NETWORK_EXECUTOR.execute(this::sendScheduledHeartbeat));
     }
   }
 
@@ -112,7 +138,9 @@ final class ServerSession {
     channel.close();
   }
 
-  private void answerRequest(FrameType type, ByteReader request) throws IOException {
+  private void answerRequest(Header header) throws IOException {
+    FrameType type = header.type();
+    ByteReader request = new ByteReader(channel.readPayload(header.length()));
     if (type == FrameType.RELEASE) {
       closeFile();
       return;

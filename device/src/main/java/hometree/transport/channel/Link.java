@@ -1,6 +1,7 @@
 package hometree.transport.channel;
 
 import hometree.model.DeviceId;
+import hometree.runtime.SystemTaskRunner;
 import hometree.sync.peer.Message.Ping;
 import hometree.sync.peer.MessageCodec;
 import hometree.sync.peer.PeerChannel;
@@ -27,6 +28,14 @@ public final class Link implements PeerLink {
   private static final long MAX_QUEUED_BYTES = 4L * MAX_FRAME_BYTES;
 
   private static final long PING_INTERVAL_NANOS = Duration.ofMillis(90).toNanos();
+
+  /**
+   * Frames of this size are read and written on platform threads. A virtual thread waits for a
+   * poller too whenever the socket blocks, which slows a backlog on busy cores.
+   */
+  private static final int MIN_BULK_BYTES = 8 * 1024;
+
+  private static final long MAX_BULK_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Connection connection;
   private final long id;
@@ -141,12 +150,10 @@ public final class Link implements PeerLink {
       connection.setReadTimeout(Duration.ZERO);
       // On a slow link, one frame can take longer than any timeout.
       connection.setArrivalListener(channel.getFailureDetector()::recordFrame);
-      for (byte[] frame = connection.readFrame(MAX_FRAME_BYTES);
-          !isClosed();
-          frame = connection.readFrame(MAX_FRAME_BYTES)) {
-        frameBytes.addAndGet(frame.length);
-        channel.getFailureDetector().recordFrame(System.nanoTime());
-        receiver.accept(frame);
+      while (!isClosed()) {
+        if (receiveFrame(receiver) >= MIN_BULK_BYTES) {
+          SystemTaskRunner.runBlocking(() -> receiveBulk(receiver));
+        }
       }
       close("closed by this device");
     } catch (EOFException e) {
@@ -154,6 +161,27 @@ public final class Link implements PeerLink {
     } catch (IOException e) {
       close(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Returns with the first frame that follows a pause in the large ones. */
+  private void receiveBulk(Consumer<byte[]> receiver) throws IOException {
+    long lastBulkNanos = System.nanoTime();
+    while (!isClosed() && System.nanoTime() - lastBulkNanos < MAX_BULK_PAUSE_NANOS) {
+      if (receiveFrame(receiver) >= MIN_BULK_BYTES) {
+        lastBulkNanos = System.nanoTime();
+      }
+    }
+  }
+
+  /** Returns the length of the frame. */
+  private int receiveFrame(Consumer<byte[]> receiver) throws IOException {
+    byte[] frame = connection.readFrame(MAX_FRAME_BYTES);
+    if (!isClosed()) {
+      frameBytes.addAndGet(frame.length);
+      channel.getFailureDetector().recordFrame(System.nanoTime());
+      receiver.accept(frame);
+    }
+    return frame.length;
   }
 
   /** Lets {@code executor} write the queued frames, and all later ones. */
@@ -165,7 +193,8 @@ public final class Link implements PeerLink {
   private void requestWrite() {
     Executor executor = writeExecutor;
     if (executor != null && isWriting.compareAndSet(false, true)) {
-      executor.execute(this::writeFrames);
+      (queuedBytes.get() >= MIN_BULK_BYTES ? SystemTaskRunner.BLOCKING_EXECUTOR : executor)
+          .execute(this::writeFrames);
     }
   }
 

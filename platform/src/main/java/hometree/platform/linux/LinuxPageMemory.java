@@ -3,17 +3,16 @@ package hometree.platform.linux;
 import hometree.platform.disk.NativePaths;
 import hometree.platform.disk.Syscall;
 import hometree.runtime.PageMemory;
+import hometree.runtime.ProcessCleaner;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
 /** Implements {@link PageMemory} with {@code mmap(2)}, whose {@code MAP_FIXED} is atomic. */
 final class LinuxPageMemory implements PageMemory {
-  private static final Cleaner CLEANER = Cleaner.create();
   private static final int PROT_NONE = 0;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_PRIVATE = 2;
@@ -70,7 +69,8 @@ final class LinuxPageMemory implements PageMemory {
   public Region reserveRegion(int byteCount, boolean readsAhead) {
     long address = mapAnonymous(0, byteCount, PROT_NONE, 0);
     ByteBuffer buffer = MemorySegment.ofAddress(address).reinterpret(byteCount).asByteBuffer();
-    CLEANER.register(buffer, () -> Syscall.MUNMAP.invoke(address, byteCount, 0, 0, 0));
+    ProcessCleaner.INSTANCE.register(
+        buffer, () -> Syscall.MUNMAP.invoke(address, byteCount, 0, 0, 0));
     return new MappedRegion(buffer, address, readsAhead);
   }
 
