@@ -135,6 +135,7 @@ Each file records one design decision: the problem, every option with its number
 - [The final check](final-check.md)
 - [The full-size check on one machine](full-size-on-one-machine.md)
 - [The household on separate machines](separate-machines.md)
+- [500 devices](500-devices.md)
 - [The review of 0.2.0](review-of-0.2.0.md)
 - [The simulator, and what it found](simulator.md)
 - [Timing a reconnection as it happens at home](home-benchmark.md)

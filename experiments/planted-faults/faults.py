@@ -6,6 +6,8 @@ SIMULATE_FILES = ("./hometree", "simulate", "0", "300", "--scenario", "FILES")
 SIMULATE_DISKS = ("./hometree", "simulate", "0", "300", "--scenario", "DISKS")
 CHECK_FILES = ("./hometree", "check", "files", "--seed", "1")
 CHECK = ("./hometree", "check", "--seed", "1", "--seconds", "20")
+CHECK_FLEET = ("./hometree", "check", "fleet", "--devices", "8", "--browsers", "0", "--seconds", "14",
+               "--changes", "1000", "--interval-factor", "10", "--rounds", "1")
 FIND_OLD_CACHE_ENTRY = (
     "for (Revision old : replica.getSnapshot().findState(file.revision().key()).history()) {"
     " OpenedFile stale = remoteFiles.openCached(new ListedFile(old, file.volumeId(), file.volume()));"
@@ -145,6 +147,9 @@ IDENTITY_FAULTS = {
 }
 
 REFUSAL_FAULTS = {
+    "relay-mixes-households": Fault(
+        "relay/Registry.java", "Household existing = households.get(tokenFingerprint);",
+        "Household existing = households.values().stream().findAny().orElse(null);", CHECK_FLEET),
     "admit-stranger": create_test_fault(
         "transport/membership/PeerDirectory.java", "return Refusal.NOT_A_MEMBER;", "return null;", "TransportTest"),
     "admit-retired-device": create_test_fault(

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,16 +26,38 @@ public final class Concurrency {
     sleep(Duration.between(Instant.now(), time));
   }
 
-  /** Applies {@code function} to each item on its own thread; throws after all have ended. */
+  /**
+   * Applies {@code function} to each item on its own thread, which is virtual if the caller's is.
+   * Throws after all have ended.
+   */
   public static <T, R> List<R> mapInParallel(Collection<T> items, Function<T, R> function) {
     List<Future<R>> futures = new ArrayList<>();
-    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+    try (ExecutorService executor =
+        Thread.currentThread().isVirtual()
+            ? Executors.newVirtualThreadPerTaskExecutor()
+            : Executors.newCachedThreadPool()) {
       items.forEach(item -> futures.add(executor.submit(() -> function.apply(item))));
     }
     return futures.stream().map(Concurrency::getResult).toList();
   }
 
-  /** Like {@link #mapInParallel}, without results. */
+  /** Like the other form, with at most {@code parallelism} calls of {@code function} at once. */
+  public static <T, R> List<R> mapInParallel(
+      Collection<T> items, int parallelism, Function<T, R> function) {
+    Semaphore permits = new Semaphore(parallelism, true);
+    return mapInParallel(
+        items,
+        item -> {
+          permits.acquireUninterruptibly();
+          try {
+            return function.apply(item);
+          } finally {
+            permits.release();
+          }
+        });
+  }
+
+  /** Like {@link #mapInParallel(Collection, Function)}, without results. */
   public static <T> void runInParallel(Collection<T> items, Consumer<T> action) {
     mapInParallel(
         items,

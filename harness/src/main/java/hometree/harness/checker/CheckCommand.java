@@ -4,6 +4,7 @@ import hometree.harness.Directories;
 import hometree.harness.Options;
 import hometree.harness.checker.check.Report;
 import hometree.harness.checker.files.FilesCommand;
+import hometree.harness.checker.fleet.FleetCommand;
 import hometree.harness.checker.load.FaultDensity;
 import hometree.harness.checker.load.Plan;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "check",
     description = "Check the promises with real processes under load and faults.",
-    subcommands = {DriveCommand.class, FilesCommand.class, VerifyCommand.class})
+    subcommands = {DriveCommand.class, FilesCommand.class, FleetCommand.class, VerifyCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class CheckCommand implements Callable<Integer> {
   @Spec CommandSpec command;

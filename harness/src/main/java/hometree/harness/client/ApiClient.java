@@ -37,7 +37,13 @@ public final class ApiClient {
   private static final int MAX_EDITS_PER_REQUEST = 10_000;
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
 
-  private final HttpClient httpClient;
+  /** Shared, because each instance has a selector thread and a pool. */
+  private static final HttpClient HTTP_CLIENT =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+
   private final @Nullable SocketPool socketPool;
   private final Supplier<Endpoint> endpoint;
   private final Duration timeout;
@@ -45,24 +51,14 @@ public final class ApiClient {
 
   /** {@code endpoint} is read for each request, so the client survives a restart of the device. */
   public ApiClient(Supplier<Endpoint> endpoint) {
-    this(
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build(),
-        null,
-        endpoint,
-        DEFAULT_TIMEOUT,
-        Map.of());
+    this(null, endpoint, DEFAULT_TIMEOUT, Map.of());
   }
 
   private ApiClient(
-      HttpClient httpClient,
       @Nullable SocketPool socketPool,
       Supplier<Endpoint> endpoint,
       Duration timeout,
       Map<String, String> headers) {
-    this.httpClient = httpClient;
     this.socketPool = socketPool;
     this.endpoint = endpoint;
     this.timeout = timeout;
@@ -71,18 +67,18 @@ public final class ApiClient {
 
   /** Returns a client for timed requests, which adds the least latency; see {@link SocketPool}. */
   public ApiClient withSocketPool() {
-    return new ApiClient(httpClient, new SocketPool(), endpoint, timeout, headers);
+    return new ApiClient(new SocketPool(), endpoint, timeout, headers);
   }
 
   public ApiClient withTimeout(Duration newTimeout) {
-    return new ApiClient(httpClient, socketPool, endpoint, newTimeout, headers);
+    return new ApiClient(socketPool, endpoint, newTimeout, headers);
   }
 
   /** Returns a client that sends this header with every request. */
   public ApiClient withHeader(String name, String value) {
     Map<String, String> newHeaders = new HashMap<>(headers);
     newHeaders.put(name, value);
-    return new ApiClient(httpClient, socketPool, endpoint, timeout, newHeaders);
+    return new ApiClient(socketPool, endpoint, timeout, newHeaders);
   }
 
   /** Percent-encodes a query parameter. */
@@ -119,7 +115,7 @@ public final class ApiClient {
             .method(method, BodyPublishers.ofByteArray(encodeBody(body)));
     createHeaders(current, body).forEach(request::setHeader);
     try {
-      return httpClient.send(request.build(), handler);
+      return HTTP_CLIENT.send(request.build(), handler);
     } catch (IOException e) {
       throw wrapFailure(method + " " + current.url() + target, e);
     } catch (InterruptedException e) {

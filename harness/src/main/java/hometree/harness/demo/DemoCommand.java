@@ -1,15 +1,14 @@
 package hometree.harness.demo;
 
-import com.sun.management.OperatingSystemMXBean;
 import hometree.harness.Concurrency;
 import hometree.harness.Directories;
-import hometree.harness.HarnessException;
 import hometree.harness.Options;
 import hometree.harness.Stopwatch;
 import hometree.harness.process.ChildProcesses;
+import hometree.harness.process.MachineCapacity;
+import hometree.harness.process.ResourceDemand;
 import hometree.harness.workload.DevicePlan;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,11 +30,11 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class DemoCommand implements Callable<Integer> {
-  private static final long BYTES_PER_DEVICE = 300L << 20;
   private static final int MIN_FILE_COUNT = 100;
   private static final int MAX_FILE_COUNT = 3_000_000;
   private static final int MAX_HOUSEHOLD_COUNT = 100;
   private static final int MAX_RELAY_COUNT = 16;
+  private static final int MAX_STARTING_DEVICE_COUNT = 32;
 
   @Spec CommandSpec command;
 
@@ -73,7 +72,12 @@ public final class DemoCommand implements Callable<Integer> {
     Options.requireRange(command, "--households", householdCount, 1, MAX_HOUSEHOLD_COUNT);
     Options.requireRange(command, "--relays", relayCount, 0, MAX_RELAY_COUNT);
     DemoConsole console = new DemoConsole(System.out);
-    int startedCount = limitDeviceCount(console);
+    MachineCapacity.requireCapacity(
+        ResourceDemand.DEVICE
+            .multiply(householdCount * deviceCount)
+            .add(ResourceDemand.RELAY.multiply(relayCount)),
+        "%d devices".formatted(householdCount * deviceCount));
+    MachineCapacity.startWatchdog();
     Path directory =
         parentDirectory == null
             ? Directories.createTemporary("hometree-demo-")
@@ -84,7 +88,7 @@ public final class DemoCommand implements Callable<Integer> {
     console.printHeading(
         "Starting %s%d devices with %,d files",
         householdCount == 1 ? "" : householdCount + " households, each of ",
-        startedCount,
+        deviceCount,
         fileCount);
     console.printText("Each device is a process with its own state directory and TLS keys.");
     Stopwatch stopwatch = new Stopwatch();
@@ -92,10 +96,11 @@ public final class DemoCommand implements Callable<Integer> {
     List<DemoHousehold> households =
         Concurrency.mapInParallel(
             IntStream.rangeClosed(1, householdCount).boxed().toList(),
+            Math.max(1, MAX_STARTING_DEVICE_COUNT / deviceCount),
             number ->
                 new DemoHousehold(
                     householdCount == 1 ? directory : directory.resolve("household-" + number),
-                    DevicePlan.planHousehold(startedCount, fileCount, number),
+                    DevicePlan.planHousehold(deviceCount, fileCount, number),
                     relays));
     console.printText("Started, joined, scanned and in sync after %.1f s.", stopwatch.getSeconds());
 
@@ -109,35 +114,5 @@ public final class DemoCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return 0;
-  }
-
-  private int limitDeviceCount(DemoConsole console) throws IOException {
-    long availableBytes = readAvailableMemoryBytes();
-    long maxDeviceCount = availableBytes / BYTES_PER_DEVICE / householdCount;
-    if (maxDeviceCount < DevicePlan.MIN_DEVICE_COUNT) {
-      throw new HarnessException(
-          "%,d MB of available memory is too little for --households %d: free some or use fewer"
-              .formatted(availableBytes >> 20, householdCount));
-    }
-    if (maxDeviceCount < deviceCount) {
-      console.printText(
-          "Only %,d MB of memory is available: starting %d devices instead of %d.",
-          availableBytes >> 20, maxDeviceCount, deviceCount);
-    }
-    return (int) Math.min(maxDeviceCount, deviceCount);
-  }
-
-  /** The JVM knows a container's limit, but only Linux knows how much cache it can reclaim. */
-  private static long readAvailableMemoryBytes() throws IOException {
-    long totalBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    Path memoryInfo = Path.of("/proc/meminfo");
-    if (!Files.exists(memoryInfo)) {
-      return totalBytes / 2;
-    }
-    return Files.readAllLines(memoryInfo).stream()
-        .filter(line -> line.startsWith("MemAvailable:"))
-        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
-        .reduce(totalBytes, Math::min);
   }
 }

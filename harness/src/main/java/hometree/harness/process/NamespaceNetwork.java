@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Gives each device its own Linux network namespace, so that the kernel can limit its link.
@@ -44,11 +45,12 @@ public final class NamespaceNetwork {
         List.of(),
         CONFIGURE_LOOPBACK
             + """
-            ip link add name peers up type bridge
-            ip link add name apis up type bridge
+            ip link add name peers address 02:00:00:00:00:01 up type bridge
+            ip link add name apis address 02:00:00:00:00:02 up type bridge
             ip address add %s/16 scope global dev apis
+            ip address add %s/16 scope global dev peers
             """
-                .formatted(getApiHost(0)));
+                .formatted(getApiHost(0), getPeerHost(0)));
   }
 
   /** Returns whether this user may create network namespaces with traffic shaping. */
@@ -125,10 +127,7 @@ public final class NamespaceNetwork {
 
   /** Limits the peer traffic of a device in each direction; 0 removes the limit. */
   public void limitLink(String deviceName, int megabitsPerSecond) {
-    Host host = hosts.get(deviceName);
-    if (host == null) {
-      throw new HarnessException("device " + deviceName + " has no network namespace");
-    }
+    Host host = getHost(deviceName);
     // The bucket holds 2 ms of traffic, and at least 16 KiB.
     String discipline =
         megabitsPerSecond == 0
@@ -137,6 +136,34 @@ public final class NamespaceNetwork {
                 .formatted(megabitsPerSecond, Math.max(16_384, megabitsPerSecond * 250));
     runScript(List.of(), "tc qdisc replace dev peer" + host.number() + " root " + discipline);
     runScript(createPrefix(host), "tc qdisc replace dev peer root " + discipline);
+  }
+
+  /** Discards a device's outgoing peer packets, except those to the TCP {@code ports}. */
+  public void restrictPorts(String deviceName, List<Integer> ports) {
+    String allowedPorts = ports.stream().map(String::valueOf).collect(Collectors.joining(", "));
+    runScript(
+        createPrefix(getHost(deviceName)),
+        """
+        nft add table ip firewall
+        nft 'add chain ip firewall output { type filter hook output priority 0; }'
+        nft 'add rule ip firewall output oifname peer tcp dport { %s } accept'
+        nft add rule ip firewall output oifname peer drop
+        """
+            .formatted(allowedPorts));
+  }
+
+  /** Discards or passes all peer packets of a device, whose interface stays up. */
+  public void setConnected(String deviceName, boolean isConnected) {
+    String bridge = isConnected ? "master peers" : "nomaster";
+    runScript(List.of(), "ip link set dev peer" + getHost(deviceName).number() + " " + bridge);
+  }
+
+  private Host getHost(String deviceName) {
+    Host host = hosts.get(deviceName);
+    if (host == null) {
+      throw new HarnessException("device " + deviceName + " has no network namespace");
+    }
+    return host;
   }
 
   private static List<String> createPrefix(Host host) {

@@ -1,5 +1,6 @@
 package hometree.harness.process;
 
+import hometree.harness.Directories;
 import hometree.harness.HarnessException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,23 @@ public final class ProcessUsage {
     return ProcessHandle.of(processId)
         .flatMap(process -> process.info().totalCpuDuration())
         .orElseThrow(() -> new HarnessException("process " + processId + " has ended"));
+  }
+
+  /** Returns how long the living threads of the process have waited for a core, in total. */
+  public static Duration readRunQueueTime(long processId) {
+    long nanos = 0;
+    for (Path task : Directories.listChildren(Path.of("/proc", Long.toString(processId), "task"))) {
+      try {
+        nanos += Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", -1)[1]);
+      } catch (IOException _) {
+        // The thread has ended.
+      }
+    }
+    return Duration.ofNanos(nanos);
+  }
+
+  public static int readThreadCount(long processId) {
+    return Integer.parseInt(readField(processId, "status", "Threads"));
   }
 
   /** Returns how many bytes the process has read from disks, page faults included. */

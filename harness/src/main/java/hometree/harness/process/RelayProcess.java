@@ -27,6 +27,14 @@ public final class RelayProcess {
     return address;
   }
 
+  public Path getHomeDirectory() {
+    return launcher.getHomeDirectory();
+  }
+
+  public int getPort() {
+    return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+  }
+
   /** Returns the URL for one more household. */
   public String inviteHousehold() {
     return launcher

@@ -44,7 +44,7 @@ public final class ChromiumBrowser extends Browser {
    * Starts a browser whose profile, certificates and downloads are in {@code homeDirectory}, and
    * which resolves {@code hostName} to loopback.
    */
-  static ChromiumBrowser startInHome(Path homeDirectory, String hostName) {
+  public static ChromiumBrowser startInHome(Path homeDirectory, String hostName) {
     return startInHome(findProgram("chromium"), homeDirectory, hostName + " 127.0.0.1", List.of());
   }
 

@@ -59,6 +59,10 @@ public final class Report {
     return violations.keySet();
   }
 
+  public int countViolations() {
+    return violations.values().stream().mapToInt(List::size).sum();
+  }
+
   @Override
   public String toString() {
     List<String> lines = new ArrayList<>();

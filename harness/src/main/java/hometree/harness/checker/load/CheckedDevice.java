@@ -71,8 +71,9 @@ public final class CheckedDevice {
             + plan.getSlotCount()
             + (long) plan.deviceCount() * Plan.CONTENT_FILE_COUNT;
     Concurrency.waitUntil(
-        fileCount + " files on " + process,
+        () -> fileCount + " files on " + process,
         SETUP_TIMEOUT,
+        Duration.ofMillis(Math.min(25L * plan.intervalFactor(), 1_000)),
         () -> client.getStatus().fileCount() == fileCount);
   }
 

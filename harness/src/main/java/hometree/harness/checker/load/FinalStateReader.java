@@ -80,13 +80,15 @@ public final class FinalStateReader {
     return stable;
   }
 
-  private static Optional<FinalState> readMetadata(CheckedDevice device) {
+  /** As {@link #readState}, without the file content. */
+  public static Optional<FinalState> readMetadata(CheckedDevice device) {
     return Optional.ofNullable(
             device.tryRequests("final", false, new FinalStateReader(device)::requestMetadata))
         .flatMap(Function.identity());
   }
 
-  static FinalState addContent(CheckedDevice device, FinalState state) {
+  /** Returns {@code state} with the versions that {@code device} reads and has on its disk. */
+  public static FinalState addContent(CheckedDevice device, FinalState state) {
     return new FinalState(
         state.log(),
         state.tree(),

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
@@ -32,6 +33,7 @@ public final class Load {
   private final List<CheckedDevice> devices;
   private final long startMicros;
   private final long endMicros;
+  private final int intervalFactor;
   private final AtomicReference<Session> latestWriteSession = new AtomicReference<>(Session.NONE);
 
   private final List<Runnable> clients = new ArrayList<>();
@@ -40,6 +42,7 @@ public final class Load {
     this.devices = devices;
     this.startMicros = startMicros;
     endMicros = startMicros + devices.getFirst().plan.seconds() * 1_000_000L;
+    intervalFactor = devices.getFirst().plan.intervalFactor();
   }
 
   /** Adds a task that runs beside the clients; {@link #runClients} waits for it. */
@@ -93,14 +96,28 @@ public final class Load {
   }
 
   private void repeatStep(Duration interval, BooleanSupplier step) {
+    sleepUntilFirstStep(interval);
     while (isRunning()) {
-      Concurrency.sleep(step.getAsBoolean() ? interval : interval.plus(RETRY_INTERVAL));
+      Duration retryDelay = step.getAsBoolean() ? Duration.ZERO : RETRY_INTERVAL;
+      sleepDuringLoad(interval.multipliedBy(intervalFactor).plus(retryDelay));
     }
+  }
+
+  /** Spreads clients with long intervals, which would otherwise all step at once. */
+  private void sleepUntilFirstStep(Duration interval) {
+    sleepDuringLoad(interval.multipliedBy(ThreadLocalRandom.current().nextInt(intervalFactor)));
+  }
+
+  private void sleepDuringLoad(Duration duration) {
+    Concurrency.sleep(
+        Duration.ofNanos(
+            Math.min(duration.toNanos(), (endMicros - Event.getCurrentMicros()) * 1000)));
   }
 
   /** Continues the session of a recent write on random devices, until it is old or stuck. */
   private void runSessions(Random random) {
     ListingClient lister = new ListingClient(random);
+    sleepUntilFirstStep(READ_INTERVAL);
     while (isRunning()) {
       Session session = Objects.requireNonNull(latestWriteSession.get());
       if (!session.name().isEmpty()) {
@@ -121,7 +138,7 @@ public final class Load {
             lister.recordListing(devices.get(random.nextInt(devices.size())), session);
         failureCount += continued == null ? 1 : 0;
         session = Objects.requireNonNullElse(continued, session);
-        Concurrency.sleep(READ_INTERVAL);
+        sleepDuringLoad(READ_INTERVAL.multipliedBy(intervalFactor));
       }
     }
   }

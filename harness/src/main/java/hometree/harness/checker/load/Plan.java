@@ -9,16 +9,23 @@ import java.util.SplittableRandom;
  *
  * @param syntheticFileCount the files in all synthetic volumes, or 0 for no such volumes
  * @param noteBytes the random bytes in the note of each tagged file
+ * @param intervalFactor multiplies the time between two steps of each client
  */
-public record Plan(long seed, int deviceCount, int seconds, int syntheticFileCount, int noteBytes) {
+public record Plan(
+    long seed,
+    int deviceCount,
+    int seconds,
+    int syntheticFileCount,
+    int noteBytes,
+    int intervalFactor) {
   public static final int MAX_DEVICE_COUNT = 32;
 
   /** Large notes grow the log enough for checkpoints, trimming and state transfers. */
   public static final int DEFAULT_NOTE_BYTES = 12_000;
 
   static final int CONTENT_FILE_COUNT = 5;
-  static final String LOG_FOLDER = "/Log";
-  static final String CONTENT_FOLDER = "/Content";
+  public static final String LOG_FOLDER = "/Log";
+  public static final String CONTENT_FOLDER = "/Content";
   static final String LOG_TAG = "logged";
   static final String VOLUME_NAME = "disk";
   public static final String BLOCKED_VOLUME_NAME = "blocked";
@@ -28,6 +35,11 @@ public record Plan(long seed, int deviceCount, int seconds, int syntheticFileCou
   private static final int MAX_NOTE_WRITES_PER_DEVICE = 4;
   private static final int MAX_DEVICE_WRITES_PER_SECOND = 30;
   private static final int MAX_HOUSEHOLD_WRITES_PER_SECOND = 240;
+
+  /** Creates a plan with the full load. */
+  public Plan(long seed, int deviceCount, int seconds, int syntheticFileCount, int noteBytes) {
+    this(seed, deviceCount, seconds, syntheticFileCount, noteBytes, 1);
+  }
 
   public static String formatDeviceName(int device) {
     return "d" + device;
@@ -56,7 +68,7 @@ public record Plan(long seed, int deviceCount, int seconds, int syntheticFileCou
   }
 
   int getMaxWriteCount() {
-    return seconds * getWritesPerSecond();
+    return Math.ceilDiv(seconds * getWritesPerSecond(), intervalFactor);
   }
 
   /** All devices contend for one note at a time, for two seconds. */

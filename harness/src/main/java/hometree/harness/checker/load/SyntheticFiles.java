@@ -24,7 +24,7 @@ public final class SyntheticFiles {
   private final CheckedDevice device;
   private final Path directory;
 
-  SyntheticFiles(CheckedDevice device) {
+  public SyntheticFiles(CheckedDevice device) {
     this.device = device;
     directory = device.volume.getRoot().resolveSibling(Plan.SYNTHETIC_VOLUME_NAME);
   }
@@ -55,12 +55,17 @@ public final class SyntheticFiles {
   }
 
   /** Rewrites the descriptor without fsync, so it must not run while power can fail. */
-  SyntheticVolume openVolume() {
+  public SyntheticVolume openVolume() {
     return SyntheticVolume.openOrCreate(directory, planDevice(device.plan, device.index).volume());
   }
 
-  void addVolume() {
+  public void addVolume() {
     device.getProcess().getClient().addVolume(directory, Plan.SYNTHETIC_VOLUME_NAME);
+  }
+
+  /** Returns where the volume appears in the tree. */
+  public String getTreePath() {
+    return "/Devices/" + Plan.formatDeviceName(device.index) + "/" + Plan.SYNTHETIC_VOLUME_NAME;
   }
 
   /** The device finds the changes at its next start or rescan. */
@@ -70,12 +75,11 @@ public final class SyntheticFiles {
   }
 
   /** Lists one snapshot, and runs {@code onFile} for each file that arrives. */
-  void recordListing(Runnable onFile) {
+  public void recordListing(Runnable onFile) {
     LongAdder fileCount = new LongAdder();
     LongAdder listedHash = new LongAdder();
     LongAdder identityHash = new LongAdder();
-    String volumePath =
-        "/Devices/" + Plan.formatDeviceName(device.index) + "/" + Plan.SYNTHETIC_VOLUME_NAME;
+    String volumePath = getTreePath();
     List<ListedFile> ownFiles = new ArrayList<>();
     Listings.ofSearch(device.getProcess().getTimingClient(), "size:>=0 show:copies")
         .forEachFile(file -> {
