@@ -47,6 +47,9 @@ final class LinkManager implements RouteService.Links {
   /** How long a link may stay silent after the ping that follows a wake or a change of network. */
   private static final Duration LINK_TEST_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A later timer shows that this process is starved, and may not have read the reply. */
+  private static final Duration MAX_TIMER_DELAY = Duration.ofMillis(250);
+
   private final DeviceId localDevice;
   private final TransportStore store;
   private final PeerDirectory directory;
@@ -202,18 +205,28 @@ final class LinkManager implements RouteService.Links {
       long receivedBytes = peer.getTraffic().receivedBytes().get();
       for (Link link : peer.listLinks()) {
         link.sendPing();
-        var _ =
-            threads.schedule(
-                () -> {
-                  if (peer.getTraffic().receivedBytes().get() == receivedBytes) {
-                    link.close("no reply after a wake or a change of network");
-                  }
-                },
-                LINK_TEST_TIMEOUT);
+        closeUnlessAnswered(link, peer, receivedBytes);
       }
     }
     routes.getRelays().reconnectAll();
     redialers.values().forEach(Redialer::dialNow);
+  }
+
+  private void closeUnlessAnswered(Link link, Peer peer, long receivedBytes) {
+    long dueNanos = threads.getMonotonicNanos() + LINK_TEST_TIMEOUT.toNanos();
+    var _ =
+        threads.schedule(
+            () -> {
+              if (link.isClosed() || peer.getTraffic().receivedBytes().get() != receivedBytes) {
+                return;
+              }
+              if (threads.getMonotonicNanos() - dueNanos > MAX_TIMER_DELAY.toNanos()) {
+                closeUnlessAnswered(link, peer, receivedBytes);
+              } else {
+                link.close("no reply after a wake or a change of network");
+              }
+            },
+            LINK_TEST_TIMEOUT);
   }
 
   /** Dials the disconnected members at {@code source}, and returns whether to answer the probe. */
