@@ -43,10 +43,7 @@ exec_jvm() {
     fi
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2} MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-131072}
   fi
-  if [[ ${command_name:-} == relay ]]; then
-    options+=("@$options_directory/relay.options")
-    collector_file=$options_directory/client-gc.options
-  fi
+  [[ ${command_name:-} != relay ]] || options+=("@$options_directory/relay.options")
   if [[ ${command_name:-} == mount ]]; then
     options+=("@$options_directory/mount.options")
     # An open directory can hold millions of entries, which the serial collector would pause for.
