@@ -89,7 +89,10 @@ public final class ChildProcesses {
 
   /** Sends SIGKILL and waits for the process to end. */
   public static void killProcess(Process process) {
-    process.destroyForcibly().onExit().join();
+    // For a process that has ended, onExit would wait for whichever has its ID now.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   private static Future<String> readInBackground(InputStream stream) {

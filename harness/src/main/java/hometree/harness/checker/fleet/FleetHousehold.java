@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -43,6 +44,8 @@ final class FleetHousehold {
   private final FleetSite site;
   private final AtomicInteger markerCount = new AtomicInteger();
   private List<FinalState> finalMetadata = List.of();
+  private List<List<String>> convergedVersions = List.of();
+  private long convergenceMicros;
 
   /** Starts nothing. */
   FleetHousehold(HouseholdPlan plan, FleetSite site) {
@@ -123,18 +126,38 @@ final class FleetHousehold {
     while (!hasEqualDigests() && Instant.now().isBefore(deadline)) {
       Concurrency.sleep(POLL_INTERVAL);
     }
+    convergedVersions = Concurrency.mapInParallel(members, FleetHousehold::readVersion);
+    convergenceMicros = Event.getCurrentMicros();
   }
 
   /** Reads every device's tree until all agree with each other and the disks, or it is too late. */
   void readFinalMetadata(Instant deadline) {
     do {
       finalMetadata =
-          Concurrency.mapInParallel(listDevices(), FinalStateReader::readMetadata).stream()
+          Concurrency.mapInParallel(members, this::readMetadata).stream()
               .flatMap(Optional::stream)
               .toList();
     } while (Instant.now().isBefore(deadline)
         && (finalMetadata.size() < members.size()
             || !ConvergenceCheck.listDifferences(finalMetadata).isEmpty()));
+  }
+
+  /**
+   * Reading all trees takes this machine about a minute. A device whose digest and session token
+   * are still those of the convergence has shown its tree since then.
+   */
+  private Optional<FinalState> readMetadata(FleetMember member) {
+    Optional<FinalState> state = FinalStateReader.readMetadata(member.device);
+    return readVersion(member).equals(convergedVersions.get(member.index))
+        ? state.map(read -> read.withEndMicros(convergenceMicros))
+        : state;
+  }
+
+  private static List<String> readVersion(FleetMember member) {
+    ApiResponse status = member.getClient().sendGet("/v1/status").requireSuccess();
+    return List.of(
+        status.parseJson().required("tree_digest").asText(),
+        Objects.requireNonNull(status.findHeader(ApiClient.SESSION_HEADER)));
   }
 
   /** Reads every content file and synthetic volume on every device, and checks the history. */
