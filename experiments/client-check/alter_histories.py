@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows that the checks without a planted fault can fail: alters events of the histories that run_all.py has written.
+"""Shows without a build that checks can fail: alters events of the histories that run_all.py has written.
 
 Exits with status 1 if a check reports no further violation.
 """
@@ -9,6 +9,7 @@ import json
 import sys
 from pathlib import Path
 
+import away_check
 import backup_check
 import checks
 import drive_check
@@ -20,6 +21,13 @@ from history import select_events
 FAILURE = {"error": "internal_error", "detail": "altered"}
 # The scenario, its check, the kind of the altered events, and their new fields.
 ALTERATIONS = [
+    ("phone", checks.check_survival, "final", {"steps": {}}),
+    ("phone", checks.check_prefixes, "list", {"steps": {"nas": [9, list(range(9))]}}),
+    ("phone", phone_check.check_claims, "trip", {"bad_files": ["altered"]}),
+    ("away", away_check.check_read_failures, "read", FAILURE),
+    ("away", away_check.check_deadlines, "read", {"longest_wait": [0, 5]}),
+    ("backup", backup_check.check_uploads, "final_entry", {"digest": "altered"}),
+    ("backup", backup_check.check_backups, "restore", {"files": {}}),
     ("phone", checks.check_content, "read", {"is_exact": False}),
     ("phone", checks.check_convergence, "final", {"tree": {"/": "altered"}}),
     ("phone", phone_check.check_notes, "final_note", {"value": None, "losers": []}),
