@@ -33,6 +33,10 @@ The quiet household and the devices that move large files keep the default colle
 | Enrolment and `relay invite` inside the harness | A command for each | In the first run, 195 JVMs for invitations took a minute on the relays' three cores |
 | Cores of their own for the relays and the quiet household | Sharing all | Real households share relays and no processors |
 
+With a relay that puts all tokens into one household (`experiments/planted-faults/run.py relay-mixes-households`), a fleet of 8 fails with "sees 7 other devices at a relay, but only 4 have its token".
+
+At a load of 160 and of 220, that small fleet failed P2 on a device's first WebDAV listing, which took 3.3 to 3.6 s; later ones took 7 to 300 ms. It took 0.3 s on the household that moved no large files.
+
 ## Run 1: too many threads
 
 500 devices started in 308 s with 17,021 threads and 57 GB. The first seconds of load passed the 20,000 threads that the run was allowed, and it was stopped. That led to fewer threads in the JDK's common pool, and to four browsers instead of six.

@@ -54,3 +54,31 @@ So the virtual threads that the table above rejects were built after all: they g
 
 - A virtual thread is not preempted, and native calls hold its carrier. Reads and uploads therefore run on platform threads, a tunnel yields after each full buffer, and there are two carriers more than processors, up to 10.
 - With the JDK's default pollers a message wakes three threads instead of one. At a load of 200, edits took 15 to 25% longer at the median. With `jdk.pollerMode=SYSTEM_THREADS` it wakes two.
+- A backlog to one peer still took about 15% longer at a load of 100 to 200, in 9 of 13 concurrent pairs. A link now reads and writes on platform threads from its first frame of 8 KB until such frames pause for 1 s.
+
+On an idle machine with 32 cores, `bench t2,t8 --devices 3 --files 100000 --changes 100000`, three alternating runs of four rounds:
+
+| | Platform threads (`f5bcae2e`) | Virtual threads |
+|---|---|---|
+| T2, s | 0.186 to 0.271 | 0.165 to 0.286 |
+| An edit until the NAS shows it, median, ms | 6.0 to 8.4 | 6.0 to 8.1 |
+| CPU-seconds of a run | 159 to 181 | 163 to 174 |
+
+That comparison was not repeated on busy cores.
+
+## A start with 50 pages
+
+`experiments/device-cost/measure.py` on a small device with 3 million files and no peer, on two cores of a machine at a load of 200. Each run of `54846531` ran at the same time as one of the new code, on other cores.
+
+| | CPU-seconds to the first page | With 50 pages | Anonymous MB | Mapped files, MB |
+|---|---|---|---|---|
+| `54846531`, three runs | 4.8 to 5.5 | 12.3 to 12.5 | 232 to 239 | 371 |
+| With the changes above, three runs | 2.5 to 3.2 | 9.8 to 10.2 | 225 to 227 | 549 to 551 |
+| With `TieredStopAtLevel=1`, two runs | 2.0 to 2.1 | 8.5 to 8.8 | 222 to 235 | 548 |
+| With 20 times the optimizing compiler's thresholds, two runs | 2.3 to 2.4 | 9.8 to 10.4 | 228 to 243 | 551 |
+| With the serial collector, two runs | 2.2 to 2.4 | 9.4 | 207 to 211 | 549 |
+
+**The targets of 6 CPU-seconds and 400 MB are missed.** The gain over the release is that of the index; the pages themselves fell from 4.0 to 1.2 s. By thread, the 10 s are: the compilers 3.4, the scanner's baselines and rescan and the benchmark's synthetic volume 1.8,
+maintenance 1.4, the pages 1.2, the main thread 0.65, replication workers 0.4 and collection 0.25. Without compilers, rescan and maintenance, which is the roofline, about 3.5 s remain.
+Neither compiler option was kept: the first makes TLS and a backlog several times slower, and with the second the slower code used up what the compiler saved.
+The mapped files are evictable. Why there are 180 MB more of them than in the release was not traced.

@@ -51,7 +51,8 @@ def check_fault(clone: Path, name: str) -> bool:
         is_caught = bool(evidence)
     else:
         evidence = [line[:160] for line in lines if re.search("Violation|violation", line)][:1] + lines[-1:]
-        is_caught = result.returncode == 1 and result.stdout.rstrip().endswith("failed")
+        # `check fleet` prints JSON, whose last member lists the violations.
+        is_caught = result.returncode == 1 and result.stdout.rstrip().endswith(("failed", '" ]\n}'))
     print(f"{name}: {'caught' if is_caught else 'MISSED'}", *evidence, sep="\n    ", flush=True)
     return is_caught
 
