@@ -288,6 +288,7 @@ The counts are rounded down to thousands.
 | `FILES` 414000630 | A damaged checkpoint held the only record and anchor of a directory, whose later rating was salvaged | [Defined](bugs/salvaged-note-without-anchor-stays-missing.md): the rating is listed as missing, without a name. The oracle cannot attribute it |
 | `FILES` 414009022 | A reinstalled device needed 420 chunks of one revision, with a window of one chunk and a round trip of about 150 ms. That took 62 s | The simulator's reduced limits, as 127003705. With a longer timeout the seed passes |
 | `FILES` 414013881 | A file was rotated and trashed before a scan, which passed for a save. When it returned, it took its note back | [Defined](bugs/undecidable-moves.md), as 110002836: the oracle also requires the note on the new file |
+| `FILES` 414016081 | An excluded file was shared again on a new volume, by a device whose clock was behind. When that volume was removed, the exclusion seemed later, so only the first host listed the tag as missing | Fixed: the edge orders the two. `ReaddedVolumeTest.fileThatWasSharedAgainIsListedAsMissingThoughItsExclusionHasALaterTimestamp` |
 | `CLOCKS` 910072 | A copy was as old as the skew between two clocks | Fixed: the arrival of the deletion confirms the skew. `ArrivalEvidenceTest.copyThatIsAsOldAsTheClockSkewGetsNoTag` |
 | `FILES` 410003418; `DISKS` 510001086 | A directory moved into its backup | [Defined](bugs/undecidable-moves.md). The oracle excuses only the first, whose backup has the directory's name |
 | `FILES` 411000406 | Without birth times, a scanned copy replaced its directory, and a file in it was rotated | [Defined](bugs/undecidable-moves.md). The oracle does not excuse it |

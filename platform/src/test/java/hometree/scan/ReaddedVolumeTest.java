@@ -6,7 +6,9 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.tree.MissingQuery;
 import hometree.tree.identity.Component;
+import hometree.tree.service.Tree;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +105,34 @@ class ReaddedVolumeTest extends IdentityTestBase {
     addVolumeAgain("b");
 
     assertThat(listTaggedPaths(laptop, "second")).containsExactly("b/y/photo");
+  }
+
+  @Test
+  void fileThatWasSharedAgainIsListedAsMissingThoughItsExclusionHasALaterTimestamp()
+      throws Exception {
+    runScript("mkdir -p a/x b; echo beach > a/x/photo; touch a/other");
+    TestDevice nas = createSyncedDevice("nas");
+    addVolumes(nas, "a");
+    addTag(nas, "a/x/photo", "trip");
+    runScript("echo x > a/.hometreeignore");
+    scanAndHash(nas);
+    nas.volumes.removeVolume("a");
+    laptop.receiveFrom(nas);
+    setRecordAge(Duration.ofHours(2));
+    runScript("cp -a a/x a/other b");
+    addVolumes(laptop, "b");
+    scanAndHash(laptop);
+    assertThat(listTaggedPaths(laptop, "trip")).containsExactly("b/x/photo");
+
+    laptop.volumes.removeVolume("b");
+
+    try (Tree tree = new Tree(laptop.replica)) {
+      assertThat(
+              tree.getView()
+                  .searchMissing(new MissingQuery(null, null, null, false), 100, null)
+                  .entries())
+          .hasSize(1);
+    }
   }
 
   private void addVolumeAgain(String name) throws Exception {

@@ -123,6 +123,22 @@ public final class Component {
   }
 
   /**
+   * Returns the row of the member that was revised last. A deletion that a provisional edge names
+   * precedes that edge's target, whatever their clocks say.
+   */
+  public int findLastRow() {
+    List<Id> sourceRevisions =
+        listProvisionalEdges().stream().map(half -> half.body().contentVersion()).toList();
+    return streamMemberRows()
+        .boxed()
+        .max(
+            Comparator.comparing((Integer row) ->
+                    !(table.isDeleted(row) && sourceRevisions.contains(table.getRevisionId(row))))
+                .thenComparing(table::readWinner))
+        .orElseThrow();
+  }
+
+  /**
    * Returns the row of the member that stands for the component, or NONE if {@code rowTest} accepts
    * no member. Those of retired devices come last. One that a person has annotated precedes the
    * others, and then the one recorded last does, so that a moved or restored file precedes its

@@ -264,12 +264,7 @@ public final class TreeState {
   public boolean isWithheld(Component component) {
     return component.streamMemberRows().noneMatch(row -> isShown(row) || isExcludedHere(row))
         && component.streamMemberRows().anyMatch(this::isWithheld)
-        && isWithheld(component.streamMemberRows().reduce(this::selectLaterRow).orElseThrow());
-  }
-
-  /** Returns the one of two rows that has the greater revision. */
-  public int selectLaterRow(int row, int otherRow) {
-    return table.readWinner(row).compareTo(table.readWinner(otherRow)) >= 0 ? row : otherRow;
+        && isWithheld(component.findLastRow());
   }
 
   /** If two devices exclude their copies, each lists the shared annotations. */

@@ -134,7 +134,7 @@ public final class MissingEntries {
         component -> {
           if (listMissingLeaves(component).stream()
               .anyMatch(leaf -> folders == null || folders.contains(leaf.body().parent()))) {
-            action.accept(component.streamMemberRows().reduce(state::selectLaterRow).orElseThrow());
+            action.accept(component.findLastRow());
           }
         });
   }
