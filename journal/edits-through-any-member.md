@@ -53,6 +53,8 @@ That first confirmed such an edit offline too, and a kill lost it: Chromium writ
 **What the simulator found.** Its workload had no removal from an album. Duplicates of a new album are different folders with one path, so a link could be removed from one and stay in the other.
 A link whose duplicate is superseded in another folder is now not listed, and a link edit is based on all earlier ones of its entry, because each may have gone to another duplicate.
 The first version required the other folder's link to be removed, which a later link undid.
+Seed 9, with other network timing, later lost a link: its clock had gone back, and it was raised only above its bases in its own duplicate. A third member then applied the earlier removal there, and that won.
+A link edit now outranks its bases in every folder.
 
 **Leases.** A limited phone's [lease](bugs/limited-phone-note-refused-after-own-edit.md) was stored on one member. It is now a property of the entry. Its digest has the timestamps and values of annotations instead of their revisions, which differ between duplicates.
 

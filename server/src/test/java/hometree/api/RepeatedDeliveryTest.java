@@ -98,6 +98,22 @@ class RepeatedDeliveryTest extends PairedClientFixture {
     assertThat(getDetails(STORY_FILE).path("conflicts")).hasSize(conflictCount);
   }
 
+  /** The two folders stand for the duplicates of one new album. */
+  @Test
+  void linkOutranksItsBaseInAnotherFolderAlthoughTheClockWentBack() {
+    String link = "'action':'link','id':'%s','folder':'%s','edited_at':'%s','base_deliveries':[%s]";
+    String id = getId(STORY_FILE);
+    owner.sendJson("PUT", "/v1/folders?path=/First", "{'rule':''}").requireJson();
+    owner.sendJson("PUT", "/v1/folders?path=/Second", "{'rule':''}").requireJson();
+    sendDelivery(1, link.formatted(id, "/First", "2030-01-02T00:00:00Z", "")).requireJson();
+
+    sendDelivery(2, link.formatted(id, "/Second", "2030-01-01T00:00:00Z", "'" + queueId + "/1'"))
+        .requireJson();
+
+    assertThat(getDetails(STORY_FILE).path("history").findValuesAsText("timestamp"))
+        .contains("2030-01-02T00:00:00.001Z");
+  }
+
   private TestClient.Reply deliverNote(int sequence) {
     return sendDelivery(
         sequence,

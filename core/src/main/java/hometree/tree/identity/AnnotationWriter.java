@@ -2,6 +2,7 @@ package hometree.tree.identity;
 
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
@@ -116,7 +117,7 @@ public final class AnnotationWriter {
     if (needsAnchor && !body.deleted()) {
       writeAnchor();
     }
-    Long timestamp = transaction.findClientTimestamp(listKeys(field));
+    Long timestamp = findClientTimestamp(field);
     if (leaves.isEmpty()) {
       putRevision(new RecordKey(entry, field), body, List.of(), timestamp);
       return;
@@ -139,6 +140,22 @@ public final class AnnotationWriter {
     }
     Id revision = putRevision(winner.key(), body, superseded, timestamp);
     EditOrigins.writeOrigin(transaction, winner.key(), revision, origin);
+  }
+
+  /**
+   * A link edit outranks its bases in every folder: members may have applied them to different
+   * duplicates of a new folder, and a further one may yet apply them to this one.
+   */
+  private @Nullable Long findClientTimestamp(String field) {
+    Long timestamp = transaction.findClientTimestamp(listKeys(field));
+    if (timestamp == null || !field.startsWith(Fields.LINK_PREFIX)) {
+      return timestamp;
+    }
+    return transaction.findClientTimestamp(
+        component.readAnnotations().keySet().stream()
+            .filter(other -> other.startsWith(Fields.LINK_PREFIX))
+            .flatMap(other -> listKeys(other).stream())
+            .toList());
   }
 
   private Id putRevision(
