@@ -14,6 +14,8 @@ import java.util.zip.CRC32C;
 
 /** Collects the manifest of an {@link IndexImage}, and stores the bytes that are new in it. */
 final class ImageWriter {
+  private static final int MAX_HEAP_BUFFER_BYTES = 64 << 10;
+
   /** The state that is not in pages. */
   final ByteWriter fields = new ByteWriter();
 
@@ -40,7 +42,7 @@ final class ImageWriter {
     int byteCount = pages.getFirst().getBuffer().capacity();
     fields.writeVarint(byteCount).writeVarint(lastPageLength);
     ByteBuffer columnChecksums =
-        ByteBuffer.allocate(pages.size() * Math.ceilDiv(byteCount, BLOCK_BYTES) * Integer.BYTES)
+        allocateBuffer(pages.size() * Math.ceilDiv(byteCount, BLOCK_BYTES) * Integer.BYTES)
             .order(ByteOrder.LITTLE_ENDIAN);
     for (int index = 0; index < pages.size(); index++) {
       Page page = pages.get(index);
@@ -53,6 +55,13 @@ final class ImageWriter {
       pageIds.add(page.getId());
     }
     checksums.add(columnChecksums.flip());
+  }
+
+  /** The checksums take 0.4% of the index, which a small heap lacks just after a compaction. */
+  private static ByteBuffer allocateBuffer(int byteCount) {
+    return byteCount > MAX_HEAP_BUFFER_BYTES
+        ? ByteBuffer.allocateDirect(byteCount)
+        : ByteBuffer.allocate(byteCount);
   }
 
   private void storePage(Page page, int length) {

@@ -1,5 +1,6 @@
 package hometree.index;
 
+import hometree.runtime.ResourceBudget;
 import java.nio.ByteBuffer;
 import java.util.stream.Stream;
 
@@ -13,7 +14,8 @@ final class PackedColumn {
    * What readers need, replaced as a whole whenever a block is packed.
    *
    * @param headerPages per packed block: its minimum, then its page, byte offset and bit width
-   * @param verifiedEpochs per packed block: the epoch of its last verification
+   * @param verifiedEpochs per packed block, up to {@code maxEpochCount}: the epoch of its last
+   *     verification
    * @param tail the values from {@code packedCount} on
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -27,6 +29,12 @@ final class PackedColumn {
   private static final int BLOCK_SHIFT = 8;
   static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
 
+  /**
+   * Bounds the epochs of all columns to about 2% of the heap. A later block is checked through the
+   * epochs of its bytes, which takes one more load.
+   */
+  private static final int MAX_EPOCH_COUNT = (int) (ResourceBudget.PROCESS.getHeapBytes() / 8192);
+
   /** A wider value could span nine bytes, so it is stored in 64 bits. */
   private static final int MAX_UNALIGNED_WIDTH = 57;
 
@@ -39,6 +47,7 @@ final class PackedColumn {
   private static final int MAX_HEADER_PAGE_SHIFT = 16;
 
   private final PageList pageList;
+  private final int maxEpochCount;
   private final PageList headerList;
   private final int pageBytes;
 
@@ -51,6 +60,11 @@ final class PackedColumn {
   private int pageOffset;
 
   PackedColumn(PageAllocator allocator, BlockVerifier verifier) {
+    this(allocator, verifier, MAX_EPOCH_COUNT);
+  }
+
+  PackedColumn(PageAllocator allocator, BlockVerifier verifier, int maxEpochCount) {
+    this.maxEpochCount = maxEpochCount;
     pageBytes = Math.max(2 * MAX_BLOCK_BYTES, Integer.BYTES << allocator.getPageShift());
     pageList = new PageList(allocator, verifier, pageBytes);
     headerShift = Math.min(MAX_HEADER_PAGE_SHIFT, allocator.getPageShift() + 2) - HEADER_SHIFT;
@@ -131,7 +145,8 @@ final class PackedColumn {
 
   /** The epoch's address does not depend on the header, so their cache misses overlap. */
   private void verifyBlock(Layout current, int block) {
-    if (!ReadEpochs.isCurrent(current.verifiedEpochs[block])) {
+    if (block >= current.verifiedEpochs.length
+        || !ReadEpochs.isCurrent(current.verifiedEpochs[block])) {
       verifyBytes(current, block);
     }
   }
@@ -140,7 +155,9 @@ final class PackedColumn {
     int epoch = ReadEpochs.getNewestEpoch();
     long location = readLocation(current.headerPages, block);
     pageList.verifyRange((int) (location >>> 32), (int) location >>> 8, getEndOffset(location));
-    current.verifiedEpochs[block] = epoch;
+    if (block < current.verifiedEpochs.length) {
+      current.verifiedEpochs[block] = epoch;
+    }
   }
 
   /** Reads one difference of the block whose byte offset and bit width are in {@code location}. */
@@ -215,8 +232,8 @@ final class PackedColumn {
             tail);
   }
 
-  private static int[] createEpochs(int blockCount) {
-    return new int[blockCount + blockCount / 8 + 1];
+  private int[] createEpochs(int blockCount) {
+    return new int[Math.min(blockCount + blockCount / 8 + 1, maxEpochCount)];
   }
 
   /** Returns the offset in its page at which the block at {@code location} ends. */
@@ -251,7 +268,9 @@ final class PackedColumn {
             ? current.headerPages
             : headerList.growTo(current.headerPages.length + 1);
     int[] verifiedEpochs =
-        block < current.verifiedEpochs.length ? current.verifiedEpochs : createEpochs(block);
+        Math.min(block, maxEpochCount - 1) < current.verifiedEpochs.length
+            ? current.verifiedEpochs
+            : createEpochs(block);
     headerPages[block >>> headerShift]
         .putLong(getHeaderOffset(block), minimum)
         .putLong(

@@ -2,6 +2,7 @@ package hometree.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,26 @@ class PackedColumnTest {
     }
     assertThat(IntStream.range(0, expected.length).mapToLong(column::get).toArray())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void damageIsDetectedInABlockWithoutAnEpoch() {
+    BlockVerifier verifier = new BlockVerifier();
+    PackedColumn column = new PackedColumn(PageAllocator.HEAP, verifier, /* maxEpochCount= */ 1);
+    long[] expected = new Random(1).longs(8 * PackedColumn.BLOCK_SIZE).toArray();
+    column.appendAll(expected, 0, expected.length);
+    ReadEpochs.startEpoch();
+    assertThat(IntStream.range(0, expected.length).mapToLong(column::get).toArray())
+        .isEqualTo(expected);
+    assertThat(verifier.isDamaged()).isFalse();
+
+    ByteBuffer page = column.streamPages().toList().getLast().getBuffer();
+    page.put(3000, (byte) ~page.get(3000));
+    ReadEpochs.startEpoch();
+    column.get(0);
+    assertThat(verifier.isDamaged()).isFalse();
+    IntStream.range(0, expected.length).forEach(column::get);
+    assertThat(verifier.isDamaged()).isTrue();
   }
 
   @Test
