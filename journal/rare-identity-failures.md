@@ -274,9 +274,10 @@ and most of the rest is the product's commits. An index of the oracle's writes, 
 | `55c1859c` | 9,000 from 410,000,000 | 7,000 from 420,000,000 | 4 |
 | Two builds shortly before `8f44cb7b` | 16,000 from 411,000,000 and 412,000,000 | 13,000 from 421,000,000 and 422,000,000 | 7 |
 | `145b9dae` with the change of `931e87d6` | 8,000 from 413,000,000 | 7,000 from 423,000,000 | 1 |
-| `f3a4216b` with the fix of the simulated watcher | 7,000 from 414,000,000 | 5,000 from 424,000,000 | 2 |
+| `f3a4216b` with the fix of the simulated watcher | 22,000 from 414,000,000 | 18,000 from 424,000,000 | 7 |
 
-The counts are rounded down to thousands.
+The counts are rounded down to thousands. Of the 100,000 seeds 19 failed: 7 on bugs that are fixed, 4 on defined outcomes, 7 on faults of the oracle or the simulator, and one on a bug that is open.
+No sweep has run on the code with all of these fixes.
 
 | Seed | Trace | Result |
 |---|---|---|
@@ -289,6 +290,8 @@ The counts are rounded down to thousands.
 | `FILES` 414009022 | A reinstalled device needed 420 chunks of one revision, with a window of one chunk and a round trip of about 150 ms. That took 62 s | The simulator's reduced limits, as 127003705. With a longer timeout the seed passes |
 | `FILES` 414013881 | A file was rotated and trashed before a scan, which passed for a save. When it returned, it took its note back | [Defined](bugs/undecidable-moves.md), as 110002836: the oracle also requires the note on the new file |
 | `FILES` 414016081 | An excluded file was shared again on a new volume, by a device whose clock was behind. When that volume was removed, the exclusion seemed later, so only the first host listed the tag as missing | Fixed: the edge orders the two. `ReaddedVolumeTest.fileThatWasSharedAgainIsListedAsMissingThoughItsExclusionHasALaterTimestamp` |
+| `DISKS` 424014766 | A commit's snapshot read a damaged row for the tree's digest, which ended the apply thread | Fixed: the commit reads it, and rebuilds the index. `IndexDamageTest.noDamageOfAReplacedFingerprintEndsTheApplyThread` |
+| `FILES` 414018663 | While a directory's host was reinstalled, its backup got a provisional edge. That was withdrawn only a round later, when the backup's sample changed; probably the source lacked the first sample's file | Open. The tag never left the directory, but the backup showed it for 19 s. No test |
 | `CLOCKS` 910072 | A copy was as old as the skew between two clocks | Fixed: the arrival of the deletion confirms the skew. `ArrivalEvidenceTest.copyThatIsAsOldAsTheClockSkewGetsNoTag` |
 | `FILES` 410003418; `DISKS` 510001086 | A directory moved into its backup | [Defined](bugs/undecidable-moves.md). The oracle excuses only the first, whose backup has the directory's name |
 | `FILES` 411000406 | Without birth times, a scanned copy replaced its directory, and a file in it was rotated | [Defined](bugs/undecidable-moves.md). The oracle does not excuse it |

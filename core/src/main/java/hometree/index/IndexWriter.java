@@ -176,6 +176,11 @@ public final class IndexWriter {
     appender.flushRows();
   }
 
+  /** Reads the rows that {@link #createSnapshot} would read, and so fails if they are damaged. */
+  public void updateDigest() {
+    var _ = fingerprints.computeSum(table);
+  }
+
   public ReplicaSnapshot createSnapshot() {
     return new ReplicaSnapshot(
         table,

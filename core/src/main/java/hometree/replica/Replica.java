@@ -515,6 +515,7 @@ public final class Replica {
   private void applyBatches(Map<Batch, ChangeRows> batches) {
     try {
       batches.forEach((batch, rows) -> IndexLoader.applyBatch(index, batch, rows));
+      index.updateDigest();
     } catch (RuntimeException e) {
       LOG.warn("cannot apply a commit; rebuilding the index from the store", e);
       reloadIndex(snapshot);

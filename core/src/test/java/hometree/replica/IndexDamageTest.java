@@ -202,6 +202,31 @@ class IndexDamageTest {
   }
 
   @Test
+  void noDamageOfAReplacedFingerprintEndsTheApplyThread() {
+    RecordKey key = new RecordKey(network.createFiles(device, 1).getFirst(), Fields.FINGERPRINT);
+    network.write(device, transaction -> transaction.put(key, Body.ofText("first")));
+    network.createFiles(device, 300);
+    KeyValueStore store = device.replica.getStore();
+    int rebuildCount = 0;
+    for (int trial = 0; trial < 600; trial++) {
+      TestNetwork trialNetwork = new TestNetwork();
+      Device damaged = trialNetwork.start(1, TestNetwork.copyStore(store));
+      RecordTable table = damaged.replica.getSnapshot().getTable();
+      Random random = new Random(trial * 7919L);
+      List<Page> pages = List.copyOf(damaged.pages);
+      ByteBuffer page = pages.get(random.nextInt(pages.size())).getBuffer();
+      page.putInt(Integer.BYTES * random.nextInt(8), -1);
+
+      var write = damaged.replica.submit(update -> update.put(key, Body.ofText("second")));
+      trialNetwork.runFor(1);
+
+      assertThat(write).isDone();
+      rebuildCount += table.equals(damaged.replica.getSnapshot().getTable()) ? 0 : 1;
+    }
+    assertThat(rebuildCount).isPositive();
+  }
+
+  @Test
   void oneReadFindsDamageThatAnIdleDeviceDoesNotLookFor() {
     Tree tree = new Tree(device.replica);
     writeAndDamageNote();
