@@ -48,7 +48,9 @@ async function sendRequest(request) {
 /** In turn, the name index is absent, current, older than the tree, replaced, and damaged. Pages are stored with it. */
 async function changeIndexes() {
   const step = syncCount++ % 6;
-  if (step === 5) nameValues.forEach((value, number) => number % 2 === 0 && value[value.length - 1]++);
+  // A store returns copies, so damage must not reach the values that the page has already verified.
+  for (const [number, value] of step === 5 ? nameValues : [])
+    if (number % 2 === 0) nameValues.set(number, value.with(-1, value.at(-1) + 1));
   if (step !== 1 && step !== 4) return;
   const segments = tree.ranges.flatMap(({ part }) => part.segments);
   const built = await buildPartitions(createHeader(segments), PARTITION_COUNT, segments, tree.cache);
