@@ -1,12 +1,14 @@
 package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
+import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.content.ContentHousehold.Device;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.runtime.LoadSignal;
 import hometree.scan.compare.CopyComparer;
 import hometree.tree.TreeView;
 import java.lang.reflect.InvocationHandler;
@@ -104,6 +106,11 @@ class ComparisonDelayTest extends CopyTestBase {
       });
     }
     household.replicateAll();
+    // A comparer yields to a backlog, which ends by the system's clock.
+    for (Device device : List.of(nas, laptop)) {
+      LoadSignal load = device.replica.environment.scheduler().getLoad();
+      waitUntil("the backlog has ended", () -> !load.hasUrgentBacklog());
+    }
     List<CopyComparer> slowComparers =
         Stream.of(nas, laptop).map(this::createSlowComparer).toList();
     slowComparers.forEach(CopyComparer::runStep);
