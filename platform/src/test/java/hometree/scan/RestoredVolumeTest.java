@@ -6,6 +6,7 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.testing.KnownIssues;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.identity.Component;
 import java.time.Duration;
@@ -206,6 +207,22 @@ class RestoredVolumeTest extends IdentityTestBase {
     scanAndHash(reinstalled);
 
     assertThat(listTaggedPaths(reinstalled, "original")).containsExactly("c/" + path);
+  }
+
+  /** The directory's sample has only the first file of each subdirectory. */
+  @Test
+  void restoringAVolumeSeparatesADirectoryWithASavedFileFromItsCopy() throws Exception {
+    runAndScan("mkdir -p a/year/day; echo 1 > a/year/day/one; echo 22 > a/year/day/two");
+    runAndScan("cp -a a/year b");
+    addTag(laptop, "b/year", "kept");
+    removeBackupVolume();
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/year");
+    runScript("echo saved >> b/year/day/one");
+    restoreBackupVolume();
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains("b/year");
+    KnownIssues.expectFailure(
+        "a/year", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/year"));
   }
 
   private void removeBackupVolume() {
