@@ -9,6 +9,7 @@ Each file records one design decision: the problem, every option with its number
 - [A phone's processor time during a backlog](phone-reconnection-profile.md)
 - [An edit that reaches two members](edits-through-any-member.md)
 - [A phone's edits under two faults](phone-edits-after-restore.md)
+- [Offline reads on a phone](phone-offline-reads.md)
 - [Fitting 3 million records into a phone's 512 MB](phone-memory.md)
 - [Making real phones catch up](phone-speed.md)
 - [Month headings, and dates in the search box](timeline-and-search-words.md)

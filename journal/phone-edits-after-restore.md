@@ -31,6 +31,13 @@ Keeping the released edits for an hour would have closed only the draft. The his
 
 The new run also found an edit that waited for an operator: its base had left the history of 32 revisions, which a member that is behind took for a missing edge. The base's timestamp now shows that.
 
+Without the two changes, 10 of 200 seeds fail. With them, 2 of the 500 seeds from 5,000 did. One passes since [links outrank their bases in every folder](edits-through-any-member.md). **Seed 5157 is open:** a member showed a note that had been replaced.
+
+## A tree that full storage deleted
+
+A sync that failed on full storage deleted the tree, and with it the only token that covered it, so a restored member could show an older one. The tree now stays until the member covers its token.
+**Open:** a phone that has no stored tree keeps its session only in `localStorage`, so a kill can still forget what it showed in the last seconds. Writing the token into the reserve before each listing would close that while the reserve lasts.
+
 ## Going back
 
 A phone has shown a change that a restore has destroyed. Every state of the household lacks it, so the phone either stays (P3) or agrees (P4). The release left that choice to a person, and the page does so again.

@@ -76,7 +76,7 @@ a service worker cannot use them for the upgrade, and they need a second commit 
 
 - A request right after a restart or a compaction derives every block and folder, which takes seconds. [A background job](phone-delta-streaming.md) spares later ones.
 - The first tag after a backlog took 9.7 and 13 s in two runs. A compaction is the likely cause; that was not confirmed.
-- A search decodes every name, and a large folder reads its whole sort column and its name hashes. Neither has an index.
+- A search decodes every name, and a large folder reads its whole sort column and its name hashes. [Both now have indexes](phone-offline-reads.md).
 - An entry's annotations are sent whole, so each further tag on the same file costs more.
 
 ## Packs, trigrams and idle work
