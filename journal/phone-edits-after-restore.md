@@ -31,7 +31,8 @@ Keeping the released edits for an hour would have closed only the draft. The his
 
 The new run also found an edit that waited for an operator: its base had left the history of 32 revisions, which a member that is behind took for a missing edge. The base's timestamp now shows that.
 
-Without the two changes, 10 of 200 seeds fail. With them, 2 of the 500 seeds from 5,000 did. One passes since [links outrank their bases in every folder](edits-through-any-member.md). **Seed 5157 is open:** a member showed a note that had been replaced.
+Without the two changes, 10 of 200 seeds fail. With them, 2 of the 500 seeds from 5,000 did. One passes since [links outrank their bases in every folder](edits-through-any-member.md). In seed 5157, a member showed a replaced note for a while.
+An edit also supersedes the duplicates whose originals are superseded, even later ones. A member that had that edit, but not the original's successor, fell back to an older duplicate. Such an edit now depends on the record's winner.
 
 ## A tree that full storage deleted
 

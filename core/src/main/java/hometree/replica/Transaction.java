@@ -253,7 +253,14 @@ public final class Transaction {
    */
   public Id putWithTimestamp(RecordKey key, Body body, List<Id> parents, long timestamp) {
     RecordState state = findState(key);
-    return addRevision(key, state, body, addOmittedLeaves(key, state, body, parents), timestamp);
+    List<Id> allParents = addOmittedLeaves(key, state, body, parents);
+    Revision winner = parents.containsAll(allParents) ? null : snapshot.findWinner(key);
+    if (winner != null) {
+      // This revision may be older than a duplicate that it supersedes. A replica that had it
+      // without the winner would then show a value that the duplicate's original had replaced.
+      addDependency(winner.id());
+    }
+    return addRevision(key, state, body, allParents, timestamp);
   }
 
   /**

@@ -131,6 +131,12 @@ class SimulationTest {
             "redelivered edits");
   }
 
+  /** It showed a replaced note: see journal/phone-edits-after-restore.md. */
+  @Test
+  void olderEditThatSupersedesADuplicateRevealsNoReplacedNote() {
+    assertThat(Scenario.PHONES.runSeed(5157, PROMISES)).containsKey("killed browsers");
+  }
+
   /** These fail on commit 54846531: see journal/rare-identity-failures.md. */
   @ParameterizedTest
   @CsvSource({"FILES, 156201071", "DISKS, 500167", "DISKS, 170002508"})
