@@ -15,6 +15,10 @@ from phone_support import IS_CONTROL, Phone, require_condition, run_phone_case
 
 def find_violation() -> str | None:
     with start_members(Phone) as (root, phone, nas, desktop, laptop):
+        # Through another member, the phone could see a change that the paused NAS lacks, and then sync with neither.
+        for member in desktop, laptop:
+            member.call_api("DELETE", "lan")
+        wait_for_convergence(nas, desktop, laptop)
         nas.kill_process()
         shutil.copytree(nas.home, root / "backup")
         nas.start_process()
