@@ -6,6 +6,7 @@ is limited to three folders. Each phone has one fault at a time, and so has the 
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import functools
 import itertools
@@ -217,8 +218,8 @@ def run_scenario(fixture: Fixture, recorder: Recorder, arguments: argparse.Names
         entry = scenario.members["laptop"].device.stat_path(f"{NOTE_DIRECTORY}/{name}")
         recorder.add_event("final_note", path=entry["path"], value=entry["attributes"].get("note"),
                            losers=[conflict["value"] for conflict in entry["conflicts"]])
-    for phone in scenario.phones:
-        phone.record_final_state()
+    with concurrent.futures.ThreadPoolExecutor(len(scenario.phones)) as executor:
+        list(executor.map(PhoneClient.record_final_state, scenario.phones))
     # If this one differs too, the household has changed meanwhile.
     scenario.members["nas"].record_final_state(SEARCHES)
 
