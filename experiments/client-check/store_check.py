@@ -20,6 +20,7 @@ from pathlib import Path
 from checks import describe_request, is_refused
 from core_support import flip_bit, list_entries
 from history import Event, Recorder, run_check, select_events
+from household import wait_until
 from network_support import Fixture, simulate_power_loss
 from workload import occupy_disk, record_request, repeat_request, request_json
 
@@ -81,6 +82,9 @@ class Scenario:
         """Two random bits are in one value with a probability of under 1%, which P1 would excuse."""
         return [self.damage_file("flip_bit", generator) for _ in range(2)]
 
+    def list_problems(self) -> list[str]:
+        return repeat_request(self.device, "POST", "verify")["problems"]
+
     def inject_fault(self, name: str, generator: random.Random) -> None:
         with self.recorder.record_event("fault", fault=name, target="nas") as event:
             if name == "full_disk":
@@ -101,8 +105,11 @@ class Scenario:
                     shutil.rmtree(self.device.home / "index", ignore_errors=True)
                 self.device.start_process()
             # The first one may find the damage.
-            event["problems"] = [repeat_request(self.device, "POST", "verify")["problems"] for _ in range(2)]
+            event["problems"] = [self.list_problems() for _ in range(2)]
             if name == "damage_both_copies":
+                # The device restarts itself to rebuild the store, and until then still reports the damage.
+                wait_until(lambda: not self.list_problems())
+                event["problems"].append(self.list_problems())
                 repeat_request(self.device, "POST", "sync/accept-stale")
         self.record_notes()
         for directory in self.device.home.glob("store*.damaged-*"):
@@ -136,7 +143,7 @@ def check_notes(events: list[Event]) -> Iterator[str]:
 
 
 def check_repairs(events: list[Event]) -> Iterator[str]:
-    """A second `verify` finds nothing."""
+    """A second `verify` finds nothing; if both copies were damaged, one within 60 s."""
     for fault in select_events(events, "fault"):
         if fault["problems"][-1]:
             yield f"after {fault['fault']} at {fault['start']} s ({fault.get('damage')}): {fault['problems']}"
