@@ -1,7 +1,90 @@
 # The final check
 
-Five independent rounds of the check of [the promises](../docs/promises.md). No run showed a lost write, wrong bytes or a listing that went back.
-**Every run of the last round missed the deadlines of P2 and P4,** on phones.
+Six independent rounds of the check of [the promises](../docs/promises.md). No run showed a lost write or wrong bytes.
+The sixth used small households on one machine. **It found a phone's listing that goes back, which is [still open](../docs/known-issues.md).**
+The fifth was the last on separate machines at full size, and each of its runs missed the deadlines of P2 and P4.
+
+## Sixth round
+
+[`experiments/client-check`](../experiments/client-check/README.md) lists each promise with its check. The last run was
+
+    experiments/client-check/run_all.py OUTPUT --seed 730003 --jobs 8 --upgrade-from CHECKOUT_OF_54846531 --upgrade-from CHECKOUT_OF_55c1859c
+
+on `74b06458`, with a new seed. It took 6 min 14 s on 14 of 32 cores, at a load average of 47 to 72. **17 of its 19 checks passed. Both failures were errors of the checks.**
+
+| Check | Requests | Faults | Result |
+|---|---|---|---|
+| Phones | 1,859 writes, 62 notes, 1,804 listings, 77 reads, 12 offline trips | 66 | Passed, with 5 presses of "Continue without them" |
+| Relays | 2,438 writes, 1,903 listings, 1,156 reads | 8 | Passed |
+| A mapped port | 846 writes, 692 listings, 253 reads | 5 | Passed |
+| Uploads, quotas and backups | 1,181 uploads, 378 tags, 27 restores | 12 | Passed |
+| A travel drive, and expiry | 22 copies, 18 restores, 5 states of the clocks | 7 | Passed |
+| Indexes of 240,000 files | 456 sums and searches, 1,143 writes, 1,093 listings | 16 | Passed |
+| A store of 80 MB | 472 writes of 20 notes, 7 readings of all 5,000 | 6 | No note was lost. **`check_repairs` failed** |
+| The history check | 16,716 | 20 | Passed |
+| `check`; `check files` | One seed each; the first had 390 writes that had to survive | 26 in the first | Passed |
+| Simulator: `RECORDS`, `PHONES`, `FILES`, `DISKS` | 100 seeds each, from 730,003,000 | | Passed |
+| Upgrade from `54846531`: one device at a time; under load; beside a blocked disk | 16,234 under load | 4 upgrades and 6 others | Passed |
+| Upgrade from `55c1859c`, with uploads and a backup | | Kills | **The scenario failed** |
+| Formats 1 (`9e3c914`, `3b34ae3`), 2 (`25e4ff2`), 3 (`bf24f69`) and 4 (`5484653`) | 49 tests | | Passed |
+
+- **The store.** With both copies damaged, the device started on one, refused writes, found the damage in the background and restarted itself, 17 s after its start. The check demanded that the second `verify` be clean, and that one arrived before the restart.
+  For this fault it now allows 60 s, which is looser; someone else reviewed the change. The same seed then passed, with 12 faults. The seed does not fix which files exist, so the bits differed.
+- **The upgrade.** The scenario expects the new page to list offline before its first sync. It does after 0.3.0, but not with the unreleased tree format of `55c1859c`.
+  A copy of the scenario that syncs first passed, and the five pending edits, the pin and its seven files had survived. That copy is not committed.
+
+### Findings
+
+| Commit | Finding | State |
+|---|---|---|
+| `55c1859c` | `backup restore --before` an expired time wrote 58 of 150 files, and exited with 0 | Fixed in `cd76fce5` |
+| Before `8261d52c` was merged | A phone listed 1,287 of a directory's 5,000 files, and the directory inside itself. It took several syncs that only appended, and then one without a row | Fixed in `00ab3856` |
+| `01b71352` | A phone's replaced note stayed as a conflict, which was known | Fixed in `529f691f` |
+| `f21ca999` | Full storage deleted a phone's tree with its token, and its next listing went back after a member's restore | Fixed in `145b9dae` |
+| `32e2da67` | The same without a stored tree, if the browser is killed before it has written the session. Seed 620002 | **Open.** The last run did not meet it |
+| `7aaa2072` | Concurrent uploads that fitted a quota were refused, because a committed one counted twice. A planted fault was "caught" by this in place of its own effect | Fixed in `d991c728` |
+| `a835545b`, `a98c4198` | After a relay dropped its streams, reads paused for 4.7 to 8.3 s, and one failed although the second relay worked | Fixed with `16ed84bc`; not seen since |
+| `a835545b` | A change of one phone's limits closes the connections of all clients of that member, and so fails their uploads | Kept. The check excuses it |
+| `7aaa2072`, `74b06458` | A phone's read whose connection is cut can fail with the browser's own `TypeError` | Open. No promise covers the wording |
+
+### The earlier runs
+
+| Commit | Seed | Load average | Failures |
+|---|---|---|---|
+| `a835545b` | 510001 | 70 to 380 | 8 of 19. Deadlines in the relay check and in `check`; the expired restore; `DISKS` seed 510001086 on A3, which passes on `74b06458`, whose workload may differ; errors of the checks for the mapped port, uploads, phones and the upgrade |
+| `32e2da67` | 620002 | 170 to 240 | Stopped after 10 checks. 2 failed, with waits of 3.1 to 4.8 s. The unfinished phone check had the open finding |
+
+At such a load every listing of every device can stall for over a second, so these runs do not tell a missed deadline from a slow machine.
+
+### Changes to the checks
+
+| Change | Strictness |
+|---|---|
+| A `storage_failure` is a refusal unless it says that its outcome is unknown. A tenth of the writes are invalid. No listing may show a refused write | Stricter |
+| A phone may lose other phones' edits once for each press of the button, not for 60 s after a restore | Stricter |
+| Final trees include dates, ratings, rule folders, eight searches and a limited phone | Stricter |
+| Final trees are read once the comparison of copies has ended, and only a tenth of the generated files share a size | The 22,000 equal sizes kept the tree changing for 4 minutes, at about 110 files a second on the loaded machine. Reviewed by someone else. **P4 is thus not checked while a device compares** |
+| A router's restart no longer cuts its own LAN. The uploads start once the host listens | Errors of the new checks. Not reviewed |
+
+### Planted faults
+
+Each of the 12 new faults of `plant_faults.py` was caught by its check: 11 on `01b71352`, and the quota's after `d991c728`. The 8 older ones were not built again.
+`alter_histories.py` made 17 checks fail on the last run's histories, including those of the older faults.
+
+### Review of proofs
+
+Of the 13 tests in `IdentityLimitsTest` that had been expected failures, 12 have a true pair of histories with equal observations; two of those only if a drive is the devices' sole contact.
+The proof for a deleted directory that matches an older one with its files did not hold, since the order of the records tells them apart. It was fixed.
+Three true pairs put an annotation on an unrelated entry where "missing" was available. A late file at a vacated path is now missing; the empty directory and the import within one clock tick stay.
+
+### Not checked
+
+- Full size, separate machines, packet loss, long round trips, outages of 10 minutes, and 500 devices. The phones had about 50,000 files.
+- The mount under faults, WebKit, real phones, macOS and Windows, and a phone's power loss.
+- Strangers, revocation, recovery keys, and what a limited phone's storage holds beyond its answers. Only the test suite checks these.
+- That ordinary volumes are never modified; thumbnails; pins on computers under faults; bundles, except in the history check and on the drive.
+- UPnP and PCP, since the gateway is a mock of NAT-PMP; metered links; scrubbing and damaged backup copies; expiry by running time.
+- A retired device's refusals, and a change of the household's time zone.
 
 ## Fifth round
 
