@@ -11,7 +11,7 @@ failed on a full disk, and left the page unable to name or order an entry with a
 - A block has immutable *segments* of rows, one part of derived values (live IDs, folder members, copy counts, display names), and buckets of annotations, which are synced in the same way.
 - `POST /v1/offline/delta` states each part's digest and each block's version vector. The response streams, from one snapshot, the parts that differ and the rows that the vector does not cover.
 - The page writes its inventory with the values, so resuming is the same request again. The manifest is replaced only after a whole response.
-- A row can become visible, or change its local date, without a new revision. Each block therefore has a checksum of its rows; on a mismatch the page fetches that block whole.
+- A row can become visible, or change its local date, without a new revision. Each block therefore has a checksum of its rows; on a mismatch the page fetches that block whole. [An exact rule](phone-delta-storage.md) has since replaced that checksum.
 - The page selects one page by comparing keys of 6 bytes at a time, and reads further words only for ties at the page's ends.
 
 ## Options that were not built
