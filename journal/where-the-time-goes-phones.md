@@ -89,7 +89,7 @@ In a profile of the commit before, the rest was the open folder's listing, which
 | Target | Obstacle | Measurement |
 |---|---|---|
 | 5 s | The phone's quota: 5 s are 1.25 CPU-seconds | The delta takes 0.42 of them, of which the compiler and the collector of a new browser take 0.1. TLS and the page's listings take the rest |
-| 3 CPU-seconds | No stage dominates | Of 7.7 in a second backlog: blocks and annotations 1.3, the collector 1.0, rules and the view 1.1, encoding and DEFLATE 0.9, compilers 0.8, applying 0.5, clutter 0.5, and 1.1 for sealing and moved files, which now wait |
+| 3 CPU-seconds | No stage dominates | Of 7.7 in a second backlog, a few commits earlier: blocks and annotations 1.3, the collector 1.0, rules and the view 1.1, encoding and DEFLATE 0.9, compilers 0.8, applying 0.5, clutter 0.5, and 1.1 for sealing and moved files, which now wait |
 | 14 bytes | An edited file's row is sent whole, and so are an entry's annotations | Of 4.22 MB: names 1.60, sizes and times 1.31, annotations 0.42 and their hashes 0.22. Framing adds 6% |
 | 25 s, and 3 s until browsable | The link starts after 5.5 to 6.5 s, and then is the limit | Signing in, two navigations and the service worker cost 1.6 CPU-seconds, a third of them in the browser process |
 | 0.3 s for a tag | About 0.13 CPU-seconds for each change, spread over requests, transactions and rendering | No function has a tenth. The whole manifest is written for each change |
