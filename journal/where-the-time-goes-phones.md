@@ -66,6 +66,7 @@ An idle 32-core AMD EPYC, three runs in turn with 0.3.0. Each began with a copy 
 
 Only the third run let the phones finish their idle work, which took 76 to 81 s, before its backlogs.
 The laptop reaches the NAS over loopback and returns by `sync resume`. The NAS has no limit on memory or disk operations, its files are generated, and each page had just synced.
+With `--round-trip 60 --loss 1` under BBR, in one checked run on six cores of a busy machine, a first sync of 3.1 million files took 27.7 s and a backlog 6.1 s.
 
 | Phase, in the slowest backlog (7.1 s) | Half | 90% | Last | The last, in all six backlogs |
 |---|---|---|---|---|
