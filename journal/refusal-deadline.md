@@ -51,6 +51,8 @@ A build that logged every poll of each late read did. With three readers on each
 
 ### What the check still reports
 
+The seed that had failed passed three runs of three, and the heavier load one of one. A seed fixes the faults and not their timing, and that seed had also passed once before the change.
+
 It dates a refusal from the last fault of the reader or the owner, and from the first cut of a flapping link. So it also reports a read that had waited for a congested or busy owner, and was refused 1.6 to 2.0 s after
 the only forwarding member was cut off, or after a later cut of the flapping link. P2 counts from those cuts. Only refusing every read that is slower than 3 s would satisfy that rule.
 

@@ -57,3 +57,35 @@ Moving the callee to the caller's loop put every stream on one core, because the
 
 We had expected the curves to be most of a registration. After the change they are 15% of the Java samples, the rest of the JDK's TLS engine 45%, and Netty and the three TCP connections most of the remainder. In runs of this size the JIT compiler is included.
 T20's 1.2 ms needs a cheaper handshake than the JDK's, and a test of the relay that opens no connections. Both targets remain missed: the throughput is about 80% of Syncthing's.
+
+## The return of 100,000 devices
+
+T20 leaves 1.2 ms of CPU time for a registration. A process here may open 20,000 files, so `load_relay.py` sends waves of 19,600 devices, which all connect at once and retry as devices do. **100,000 at once were never run.**
+Unless a row says otherwise, the machine was at a load of 70 to 180, which inflates CPU times and starves the script's clients.
+
+| Per registration, ms | Before | After | Limit |
+|---|---|---|---|
+| X25519 and Ed25519, in Java | 0.45 | 0.38 | The same without native code |
+| The rest of TLS | 0.6 | 0.2 | About 0.05 |
+| The test of the relay, with its two connections, and the accept | 0.65 | The accept, about 0.15 | The same |
+| Presence, to 13 others | 0.2 | 0.14 | 6.5 writes on average |
+| Garbage collection | 0.25 | 0.1 | |
+| Compilation, once | 7.6 s | 6 s | |
+| All of it, in a first wave; in a later one | 2.8 | 1.2 to 1.3; 0.95 | About 0.7 |
+
+The rows come from async-profiler's samples, one run each. The changes were not measured separately beyond that.
+
+- **Bouncy Castle's TLS replaces the JDK's** on the relay; the protocol is the same. At first a session took 12.5 KB of heap, against the JDK's 8.7. Keeping only the key of the certificate and releasing the output buffer left 9 KB, and passing whole records avoids the input buffer.
+- **A renewal is not tested.** The first stalled call or read tests the relay anyway.
+- **Handshakes wait, and the newest starts first.** They used to be refused above 1,024, after which a device sleeps for up to 20 s. Running all that arrive delayed a stream's ping by 1.0 to 3.9 s, and with the queue by 0.3 to 1.0 s.
+
+### What failed
+
+- **Limiting the running handshakes alone.** The script's overloaded clients held all slots for 10 s each, and 181 devices registered in 40 s. Four addresses could do that on purpose. A handshake now yields after 3 s.
+- **G1 with a large heap limit** grew to 27 to 40 KB of resident memory per device. Memory is bounded only by the heap limit, so T20's figure holds at 12 KB of limit for each device.
+- **The serial collector** took 10% less CPU time in a first wave, but paused for 0.4 to 1.5 s at about 100 MB of live data. That would be several seconds at 100,000 devices.
+- **A symmetric ticket that survives the restart** would remove the curves, and take about 0.35 ms. The JDK's client resumes only with a key exchange, so it would be a protocol of our own. It was not built.
+
+## A relay that passes probes and no streams
+
+A read paused for 4.7 s, because the relay had passed its test just before the fault and the next test was 3 s away. The next now follows after 0.3 s, as long as a read waits and no stream receives anything.

@@ -53,7 +53,20 @@ That is 80 to 88% of TCP in five runs, against T12's 90%. The rest is the open, 
 ## A backlog from away
 
 T19 allows TCP + 1 s + four round trips. At 100 ms that is 2.15 s, and a relayed backlog takes 1.8 to 2.0 s. At 300 ms with loss it is 4.4 to 5.1 s, against 4.9 to 5.3 s, a miss of up to 0.7 s.
-The link takes 2.0 to 2.1 s of that: three round trips to register (TCP, TLS, the token) and three to call (TCP, TLS, the hellos). TCP's own copy pays one. Opening the call's TCP connection during the registration would save one, at the cost of an unused connection for each device of a restarted relay; it was not built.
+The link takes 2.0 to 2.1 s of that: three round trips to register (TCP, TLS, the token) and three to call (TCP, TLS, the hellos). TCP's own copy pays one.
+
+The limit is TCP's copy and five round trips more: four of the link's five, and the first request. T19 allows 7.3 at 300 ms, which leaves 0.7 s, and one lost packet of a handshake costs about 1 s. At 2% loss, about one setup in four loses one.
+Two attempts, with 100,000 files (190 KB) through a relay, on a machine at a load of 70 to 210:
+
+| | The link, s | The rest, s | Total, s | TCP, s | Within T19 |
+|---|---|---|---|---|---|
+| Before, 3 runs | 2.0 to 3.4 | 2.7 to 3.4 | 4.8 to 6.1 | 2.0 to 2.2 | 0 |
+| A device without a link opens the call's connection while it registers, 5 runs | 1.7 to 2.2 | 2.5 to 3.8 | 4.3 to 5.9 | 2.0 to 2.3 | 1 |
+| That, and a first window of 256 KB above 80 ms, 5 runs | 1.8 to 3.2 | 1.7 to 2.7 | 3.8 to 5.6 | 1.8 to 3.0 | 2 |
+| Syncthing 1.30 through its relay, with 1.5 MB, 2 runs | 2.6 to 3.8 | | 30 to 33 | 4.5 to 4.7 | |
+
+The larger window leaves the slow start to TCP. It is `experiments/away/long_path_window.patch`, and not in the product: its timing made a fixed seed of the simulator fail, through a bug in the edits of phones that was fixed too late to test the two together.
+What remains is TCP's recovery from losses in sequential handshakes. Fewer of them need data in the first flight, which the JDK's TLS lacks.
 
 ## Threads
 
