@@ -75,6 +75,17 @@ Unless a row says otherwise, the machine was at a load of 70 to 180, which infla
 
 The rows come from async-profiler's samples, one run each. The changes were not measured separately beyond that.
 
+On an idle virtual machine with 8 cores, with the relay on two, three runs of three waves gave:
+
+| | hometree | Syncthing's relay 1.19.2 |
+|---|---|---|
+| The first wave; a later one | 9.8 to 13.0 s; 6.3 to 8.8 s. That extrapolates to 36 to 49 s for 100,000 | Not measured |
+| Resident memory per device | 11.7 to 12.9 KB | Not measured |
+| A stream's slowest ping meanwhile | 60 to 129 ms | |
+| MB per CPU-second, 12 rounds | 1,020 to 1,672; median 1,318 | 1,143 to 1,778; median 1,470 |
+
+The throughput remains missed, at 90%. About 80% of forwarding is the kernel's `read` and `write`, which both relays pay, so that is the limit without splicing; the rest is Netty, with a poll for each 64 KB.
+
 - **Bouncy Castle's TLS replaces the JDK's** on the relay; the protocol is the same. At first a session took 12.5 KB of heap, against the JDK's 8.7. Keeping only the key of the certificate and releasing the output buffer left 9 KB, and passing whole records avoids the input buffer.
 - **A renewal is not tested.** The first stalled call or read tests the relay anyway.
 - **Handshakes wait, and the newest starts first.** They used to be refused above 1,024, after which a device sleeps for up to 20 s. Running all that arrive delayed a stream's ping by 1.0 to 3.9 s, and with the queue by 0.3 to 1.0 s.

@@ -18,4 +18,17 @@ The limit is the link: 5,000 such files have 26 MB, or 11 s. Filling it takes ab
 `DownloadWindow` grows while the shortest of the last eight response times is within 40 ms of the shortest overall. The shortest, because a lost packet or a new stream delays one response and a queue delays all.
 Shrinking at half the rate of growth left a median queue of 127 ms in the simulated link at 1.5 Mbit/s. A reader keeps up to 48 idle streams to an owner instead of 6, since a new one costs three round trips.
 
+## Results
+
+Single runs with 5,000 files, through a relay. The last column is the delay of an edit on the same link meanwhile.
+
+| Link | Machine's load | `get` | `rsync` | Edit: median; slowest |
+|---|---|---|---|---|
+| 100 ms, 20 Mbit/s | 50 | 14.3 s | 13.3 s | 0.07 s; 0.23 s |
+| The same | 210 | 101 s | 13.4 s | 0.47 s; 1.2 s |
+| 300 ms, 5 Mbit/s, 2% loss | 50 | 63 s | 51 s | 0.49 s; 1.4 s |
+| The same | 210 | 161 s | 53 s | 0.34 s; 1.8 s |
+
+On a starved machine, waiting for a processor probably looks like a queue and keeps the window small; that was not profiled.
+
 A pin still fetches four files of a volume at a time, and an archive one.
