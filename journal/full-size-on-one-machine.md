@@ -38,8 +38,9 @@ In runs 1 to 4, other work kept the host's load average between 30 and 200, and 
 | 7 | 14 | `ee211a57`, with thread dumps | [**No**](bugs/reinstalled-device-lists-old-mtime.md) | 47.3 s | **5.5 s** | **10.8 s** |
 | 8 | 14 | `9eb3631e`: also [folders](bugs/folder-edit-decodes-subtree.md), [verification](bugs/volume-change-verifies-index-per-rule.md) | Yes | 51.3 s | 2.9 s | **9.2 s** |
 | 9 | 14 | `55c1859c` | Yes | **Over 81 s** | **15.0 s** | **13.6 s** |
+| 10 | 14 | `b34cd2d9` | **Late** | **Over 115 s** | **15.0 s** | **8.4 s** |
 
-No run lost a write, returned a wrong byte or went back. A busy host completes fewer writes (10,155 in run 4, against 17,874 on separate machines), which shortens a phone's recovery.
+No run destroyed a write, returned a wrong byte or went back. A busy host completes fewer writes (10,155 in run 4, against 17,874 on separate machines), which shortens a phone's recovery.
 
 In run 4 the 20 shared cores were saturated: a computer's threads ran for 1.3 s per second and waited for a core for 8 s. The long waits were for computers' scanners in the 20 s after a start.
 Their thread dumps show progress, with several commits per pass, and no lock. Run 3 had no such wait.
@@ -55,5 +56,11 @@ Run 9 had the host to itself, and 112 violations of P2 and 2,352 of P4. Those of
 The checkpoint grew from 34 to 75 MB. Postponing that work would only hide it from the check, and nominating fewer files would miss copies. In a household of three, its profile is two thirds hashing and generating bytes.
 Most slow listings followed the power loss of all devices. In the 20 s after a start, the compilers take a third of a device's processor time and its scan a quarter.
 Restored devices also refused writes to their volumes for up to 80 s, since a lost scan is given up only after every member has been seen to lack it. The checker has no rule for that wait.
+
+Run 10, with 6% steal time, had 39 violations of P1, 183 of P2 and 2,686 of P4, and one exit:
+
+- Three files that a device had created during a partition, just before its wipe, were on its disk but unlisted when 13 devices took their final state. The device that read last listed them.
+  The wiped device waited for a peer with its old member's records. It probably waited for a restored phone, whose own recovery took 89 s.
+- A small device was killed by its cgroup with 508 MB of anonymous memory, on a maintenance thread, just after a partition had healed. That was not traced, and run 9 had no such exit.
 
 The first listings of 5 to 39 s in the final check were partly the checker's: its first listing has pages of 20 entries, with a pause of 10 ms each.

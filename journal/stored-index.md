@@ -77,6 +77,18 @@ The script was then run unchanged on a household of three with 30 million files,
 | 2 GB and 4 cores, while the household compared files | None: no job started within the script's 30 s | Under 4 minutes |
 | The same, after the synthetic files had been made unreadable | 2, 2, 2 | Not timed |
 
+**Wrong guess:** that this had fixed the small device. The script had again taken a pause for idleness, so no compaction had finished there. In later runs, `verify` beside a compaction still exhausted the heap, and so did the image that follows a compaction.
+
+| In the heap dump of the latter | MB | Now |
+|---|---|---|
+| The benchmark's synthetic volume | 62 | |
+| Checksums and epochs of the blocks of both tables | 62 | |
+| Epochs of packed blocks | 23 | At most 2% of the heap; later blocks use the epochs of their bytes |
+| The image's copy of the checksums | 12 | Off-heap |
+
+`verify` and a compaction also wait for each other now. In one run with the two savings, the device compacted in 314 s, went on past the time of the earlier failure, listed 90 pages as the NAS did, and passed `verify` in 181 s.
+Its heap peaked at 228 of 256 MB after a full collection, so 30 million files are near that heap's limit. The kills were not repeated after these changes.
+
 ## Deleted files
 
 **Problem.** A deleted file kept 45 to 90 bytes on every device.
