@@ -56,3 +56,17 @@ A browsing client made the device busy, so sealing paused for three quarters of 
 ## What remains
 
 A page at an offset counts members in every segment, and a common word reads every segment, so both grow with the tree. The first page of a folder after a start evaluates its rule, which takes seconds at 30 million files on a busy device.
+
+## Against the release
+
+`bench t6,t7,t10,t9 --devices 3` on three virtual machines of 8 cores, one pair of runs with three rounds on each. The machines lost time to steal. A timeout ended the runs of `11f352f7` before their final comparison of listings, so they are unverified.
+
+| Range of nine rounds | `54846531` | `11f352f7` |
+|---|---|---|
+| A page just after the crawl, p99 in ms: computers; small device | 9 to 23; 10 to 44, and one round of 92; 115 | **9 to 40; 16 to 55** |
+| A new rule, median in ms: laptop; small device | 55 to 233; 74 to 446 | 14 to 38; 22 to 38 |
+| A start, s: laptop; small device | 1.1 to 1.8; 2.0 to 3.2 | 1.0 to 1.9; 1.4 to 3.0 |
+| The first scan of 500,000 files, s | 2.8 to 3.8 | **3.6 to 5.0** |
+| Their rescan, s (six rounds of the release) | 0.96 to 1.23 | **1.43 to 2.42** |
+
+Pages in that phase are slower than the release's. The devices now compare far more files then, which is the likely cause and was not isolated.
