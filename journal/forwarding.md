@@ -21,3 +21,5 @@ Two limits had tied the download to the apply thread:
 |---|---|---|
 | The queue of one stream | 4 commits, a seventh of the backlog | Its share of the heap: 5 to 8 MB |
 | The window's allowance for a response's wait | Decayed with each response, so it covered about half a commit and the link idled for the other half | Decays once for all responses that waited together |
+
+**Result.** The small devices' last byte arrives after 1.8 s instead of 2.3, and the laptop uploads 1.2 copies instead of 3.2 ([measurements](where-the-time-goes.md#what-each-change-gained)). A state transfer is still not forwarded.

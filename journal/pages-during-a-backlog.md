@@ -19,6 +19,8 @@ A round has 150 to 750 pages per column, so these are close to maxima. The time 
 `ReaderPacer` halves the computers' tail and needs no priorities of the operating system. Its cost to T1 is within the noise of these machines. It acts only while a client is browsing.
 Lower priorities for the compilers did as well for pages, but decoding then stayed in slower code (0.70 CPU-seconds against 0.49), which cost T1 about 0.35 s.
 
+The gain depends on the machines. On a third household, whose processors needed 40% longer, six cold rounds with the pacer gave 132 to 223 ms on small devices and 101 to 291 on computers. It had no round without.
+
 ## What stands in the way
 
 T6 asks for 10 ms, and 50 ms on two cores. A page of a rule folder now waits for up to two commits' preparation, updates the rule's matches through the rows since its last use, and sorts the rows that no sealed segment covers yet.

@@ -58,3 +58,46 @@ because its NAS lost 16 CPU-seconds to other guests; its small devices took 3.3 
 | All | 7.58 | 5.99 | 4.95 |
 
 Two cores offer 2.4 CPU-seconds while the link is busy. Next in line are the relays: a computer needs 1.5 s warm and 2.5 s cold, and serves only what it has applied.
+
+## What each change gained
+
+One household ran `55c1859c` in one cold round and the changed code in the next. The figures are means over the small devices that lost under 0.6 s to other guests.
+The changes were measured together, so a gain is attributed by the thread pool or the phase that only it affects.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| [Forwarding before applying](forwarding.md) | Last byte, s | 2.29 | 1.81 |
+| | The laptop's upload, copies | 3.2 | 1.2 |
+| | Sockets, CPU-seconds | 0.37 | 0.27 |
+| Compaction and the comparison of copies wait for a backlog | Maintenance | 0.34 | 0.08 |
+| A cheaper status | Requests | 0.94 | 0.68 |
+| Clutter, name columns and copies read a row through one cursor | Preparing listings | 0.66 | 0.50 |
+| Cheaper prediction of anchors | Decoding | 0.66 | 0.45 |
+| All of them, through less code to compile | C2 | 1.28 | 0.98 |
+| **Together** | CPU-seconds | 5.30 | 3.93 |
+| | Listed, s | 2.85 to 3.20 | 2.19 to 2.35 |
+
+[Pacing the apply thread](pages-during-a-backlog.md) came later. These gained nothing and were dropped:
+
+| Attempt | Cold small devices, with and without |
+|---|---|
+| C1 only | 3.7 s against 3.1 |
+| `-XX:+AOTCompileEagerly` | C2 took 1.22 CPU-seconds against 1.5; the same time |
+| A C2 threshold of 2^17 | 4.26 and 4.74 CPU-seconds against 4.30 to 4.56 |
+| Fewer loop optimizations in C2 | 5.88 and 6.03 CPU-seconds against the same |
+| Training the AOT cache on stripped batches and anchors | 5.76 to 6.04 CPU-seconds against 5.34 to 5.90, in six alternating rounds on slower machines |
+
+## What breaks first
+
+3 million files, cold unless it says warm, one or two rounds each, all verified. "Undisturbed" leaves out machines that lost over 0.6 s to other guests. Households differ in speed by up to half, so compare within a row.
+
+| Case | Slowest device; TCP, s | What happened |
+|---|---|---|
+| The leading relay is killed or frozen after 0.6 to 0.8 s (`--faults`), four rounds | 3.4 to 4.7 | Undisturbed small devices took 2.58 to 2.75 s cold and 2.22 to 2.44 warm, about 0.4 s more than without a fault |
+| 32 devices | 12.4, warm 4.85; 2.0 to 2.65 | Undisturbed: 3.07 to 4.38, warm 2.8 to 3.25. The NAS was the first relay and uploaded 56 MB |
+| Only tags, 7 devices | 2.30; 0.94 | 5.8 bytes per change. The processor limits it |
+| Only deletions, 7 devices | 1.3; 0.68 | The laptop's rescan beforehand took 70 s, because it read the ignore rules for each deleted file. `429e27f6` fixed that |
+| Only renames of directories, 7 devices | 0.70; 0.21 | Pages stalled for 0.8 to 1.1 s while all clutter was classified again. A rename that cannot affect clutter now skips that: the slowest page took 222 ms, warm 66. **Moving a very large directory still stalls** |
+| 3 million changes, 7 devices | 28.3; 16.1 | The laptop had trimmed its log, so it sent its state to every peer: 5.9 copies, 207 MB, and pages of up to 5.4 s |
+| The same, with twice the log on a device without peers | 34.6, undisturbed 21.2; 13.6 | 1.0 copies, and pages of up to 1.1 s. **Beyond 64 MiB of log the transfers return, and no device relays them** |
+| Four laptops at once, two households | 20.9 and 33.5, warm 13.2 and 24.5; 4.9 to 6.3 | Undisturbed: 11.5 to 19.5, warm 7.5 to 10.7. Four backlogs cost 21 to 30 CPU-seconds, more than four times one. Background work resumes after 5 s: in a profile, following moved files took 8% and comparing copies 5% |
