@@ -3,6 +3,9 @@
 **The question for separate machines.** On one machine, 14 devices and their link emulators share the cores, so neither the time nor its shares say much about a household.
 With a machine for each device: how far is T1 from the limit of the links, in which phase is the rest lost, and which device is last?
 
+**The answer.** The last device is a small one whose two cores are saturated, at 2.6 to 3.1 times the limit when cold and 2.0 to 2.4 times when warm.
+[The final code](#after-11f352f7) is no faster than the release `54846531`. It uploads less, and its slowest pages are faster.
+
 ## Method
 
 [`bench-device`](../docs/benchmarks.md#the-home-network) on 14 virtual machines with 4 cores each: 3 million files, and a laptop that returns with 300,000 changes while the other 13 devices list and write.
@@ -86,6 +89,58 @@ The changes were measured together, so a gain is attributed by the thread pool o
 | A C2 threshold of 2^17 | 4.26 and 4.74 CPU-seconds against 4.30 to 4.56 |
 | Fewer loop optimizations in C2 | 5.88 and 6.03 CPU-seconds against the same |
 | Training the AOT cache on stripped batches and anchors | 5.76 to 6.04 CPU-seconds against 5.34 to 5.90, in six alternating rounds on slower machines |
+
+## After: `11f352f7`
+
+Three households each ran this commit, `54846531` and `cbbbee3`, in rotated order, from a fresh setup: one cold round and one warm one, with outages of 38 s. All were verified. The table shows the worst and the best round.
+
+| | Cold, worst | Cold, best | Warm, worst | Warm, best |
+|---|---|---|---|---|
+| **Until the last device lists everything** | **4.07** | 3.34 | **3.14** | 2.59 |
+| Times the limit | 3.1 | 2.6 | 2.4 | 2.0 |
+| TCP: median small device, slowest | 1.45, 1.47 | 1.52, 1.53 | 1.47, 1.50 | 1.50, 1.79 |
+| Link detected | 0.12, 0.20, 0.28 | 0.15, 0.21, 0.23 | 0.20, 0.28, 0.28 | 0.15, 0.17, 0.20 |
+| Handshake with the laptop | 0.31, 0.36, 0.50 | 0.30, 0.40, 0.45 | 0.29, 0.38, 0.40 | 0.24, 0.36, 0.52 |
+| First byte, from any source | 0.29, 0.32, 0.35 | 0.12, 0.20, 0.20 | 0.36, 0.38, 0.40 | 0.18, 0.22, 0.25 |
+| Last byte | 1.60, 2.32, 2.72 | 1.23, 2.10, 2.22 | 0.88, 1.94, 2.03 | 1.05, 1.78, 1.80 |
+| Applied | 3.06, 3.88, 4.07 | 2.75, 3.19, 3.32 | 2.21, 2.92, 3.14 | 2.05, 2.56, 2.57 |
+| Listed | 3.07, 3.90, 4.07 | 2.75, 3.20, 3.34 | 2.22, 2.92, 3.14 | 2.05, 2.57, 2.59 |
+| Pages: number; median; slowest 1%; slowest, ms | 1,061; 15; 174; 275 | 902; 12; 170; 316 | 798; 10; 119; 364 | 717; 8; 92; 195 |
+| Up to the 90%: computing | 44% | 50% | 35% | 35% |
+| Sending or receiving | 14% | 15% | 18% | 24% |
+| On disk | 4% | 5% | 6% | 4% |
+| Waiting for the first byte | 5% | 3% | 8% | 6% |
+| Waiting for a source | 7% | 7% | 5% | 4% |
+| Finished | 27% | 20% | 29% | 26% |
+| The small devices alone: computing | 73% | 77% | 60% | 58% |
+| The last device's machine lost to other guests, over its 4 cores, s | 5.3 | 2.4 | 2.0 | 1.6 |
+
+| Households 1, 2, 3 | `11f352f7` | `54846531` | `cbbbee3` |
+|---|---|---|---|
+| Cold, s | 4.07, 3.34, 3.67 | 3.02, 3.05, 3.79 | 11.35, 13.86, 12.57 |
+| Warm, s | 3.14, 2.67, 2.59 | 2.32, 3.88, 2.37 | 11.37, 9.62, 13.95 |
+| CPU-seconds of a small device, cold | 5.9, 5.2, 4.7 | 4.2, 4.5, 4.9 | 10.4, 12.1, 12.6 |
+| Bytes per change | 9.2 to 9.6 | 9.2 to 9.7 | 15.5 to 16.8 |
+| The laptop's upload, copies | 1.0 to 1.5 | 1.6 to 3.1 | 2.0 to 3.2 |
+| Slowest 1% of pages, cold; warm, ms | 166 to 174; 90 to 119 | 154 to 225; 223 to 466 | 52 to 71; 28 to 33 |
+| Slowest page, ms | 364 | 1,123 | 292 |
+
+**The gains over `55c1859c` are not gains over the release.** A small device uses about 15% more processor time than with the release, most visibly in C2 (1.2 to 1.3 CPU-seconds against 0.9 to 1.0).
+No run compared `55c1859c` with the release, so which commits cost that is unknown. The pacer's smaller commits are one candidate.
+
+A fourth household ran only `11f352f7`, once each: 4.40 s after a silent return (cold), 3.02 (warm), 3.72 after waking, and 2.86 with two peers awake.
+With the leading relay killed (cold) or frozen (warm), undisturbed small devices took 2.7 to 3.1 and 2.3 to 2.6 s; the NAS took 10.4 and 5.3 s, having lost 24 and 11 s to other guests.
+Six new small devices (T4) took 25.4 to 29.2 s for 45 to 47 MB, which their links carry in 19 to 20 s.
+
+On loopback with real files (T2, `harness/peers/compare.py --cores 3`), the backlog took 0.55 and 0.56 s, 0.37 s with the release, and 10.1 s with Syncthing 1.30, whose records also hold a hash.
+
+## What stands in the way
+
+- **Processor time.** Two cores offer 2.4 CPU-seconds while the link is busy, and a small device needs 4.7 to 5.9 cold and 3.3 to 4.0 warm. The compilers take a third of the cold figure, and the benchmark's polls about 12%.
+  The rest is flat: requests, decoding, applying and preparing listings take 0.5 to 1.2 each.
+- **The order of the backlog.** Capture dates and tags come last. They take few bytes and much work, so even a device that keeps up computes for 0.35 to 0.5 s after its last byte.
+- **The start.** The backlog flows after about 0.37 s, where round trips need 0.09.
+- **The machines.** In all six final rounds the last device had lost 1.6 s or more to other guests. Differences below about 20% need dedicated machines.
 
 ## What breaks first
 
