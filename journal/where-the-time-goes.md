@@ -3,8 +3,8 @@
 **The question for separate machines.** On one machine, 14 devices and their link emulators share the cores, so neither the time nor its shares say much about a household.
 With a machine for each device: how far is T1 from the limit of the links, in which phase is the rest lost, and which device is last?
 
-**The answer.** The last device is a small one whose two cores are saturated, at 2.6 to 3.1 times the limit when cold and 2.0 to 2.4 times when warm.
-[The final code](#after-11f352f7) is no faster than the release `54846531`. It uploads less, and its slowest pages are faster.
+**The answer.** The last device is usually a small one whose two cores are saturated, at 2.6 to 3.1 times the limit when cold and 2.0 to 2.4 times when warm.
+[The final code](#after-11f352f7) is no faster than the release `54846531`. It uploads less, and its slowest pages are faster when warm.
 
 ## Method
 
