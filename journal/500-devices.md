@@ -35,7 +35,7 @@ The quiet household and the devices that move large files keep the default colle
 
 With a relay that puts all tokens into one household (`experiments/planted-faults/run.py relay-mixes-households`), a fleet of 8 fails with "sees 7 other devices at a relay, but only 4 have its token".
 
-At a load of 160 and of 220, that small fleet failed P2 on a device's first WebDAV listing, which took 3.3 to 3.6 s; later ones took 7 to 300 ms. It took 0.3 s on the household that moved no large files.
+At a load of 160 and of 220, that small fleet failed P2 on a device's first WebDAV listing, which took 3.3 to 3.6 s; most later ones took under 0.3 s. The AOT training makes no WebDAV request.
 
 ## Run 1: too many threads
 

@@ -47,11 +47,12 @@ an attempt takes two or three threads. The streams exist because a listing asks 
 |---|---|
 | Before | 69 to 112 |
 | The transport's tasks on virtual threads; a content stream keeps a platform thread from its first read | 59 to 65 |
-| Idle workers end after 3 s, one `Cleaner`, no finalizer thread, and the fleet's [compact JVM](500-devices.md) | 42 to 50 |
+| Idle workers end after 3 s, one `Cleaner`, `--finalization=disabled`, and the fleet's [compact JVM](500-devices.md) | 42 to 50 |
 | A content stream has a platform thread only until it pauses for 1 s | 37 to 48; 35 in an idle fleet of 500 |
 
 So the virtual threads that the table above rejects were built after all: they gain nothing in an idle household of six, and half of the threads in a busy one.
 
+- `--finalization=disabled` was removed again, so each count above is one too low. We had assumed that nothing has a finalizer; ImageIO does, and every thumbnail failed.
 - A virtual thread is not preempted, and native calls hold its carrier. Reads and uploads therefore run on platform threads, a tunnel yields after each full buffer, and there are two carriers more than processors, up to 10.
 - With the JDK's default pollers a message wakes three threads instead of one. At a load of 200, edits took 15 to 25% longer at the median. With `jdk.pollerMode=SYSTEM_THREADS` it wakes two.
 - A backlog to one peer still took about 15% longer at a load of 100 to 200, in 9 of 13 concurrent pairs. A link now reads and writes on platform threads from its first frame of 8 KB until such frames pause for 1 s.
