@@ -73,3 +73,29 @@ An independent review accepted that change. The workload, the limits and the see
 | A listing opens a stream to every owner to ask for its volumes' state, so a household of n has n(n−1) more TLS sessions, twice its links | Three laptops that are away from a household of 32 need 186 of its 256 streams at a relay. The relays refused 1,207 streams for that limit |
 
 **The open question.** Do P2's deadlines and T15 hold when no other work takes the cores and the disk? A machine that runs nothing else can answer that.
+
+## 250 devices on a machine of their own
+
+`check fleet --devices 250 --browsers 0 --rounds 10` on `dc1b6ec3`, one run on a virtual machine with 32 cores and 64 GiB, which is too small for 500. It had 27 households, six of them of 23 to 32 devices.
+
+| Phase, in seconds | Half | 90% | Last | CPU-seconds | Least time on 26 cores |
+|---|---|---|---|---|---|
+| Start | 57 | 86 | 86 | 1,717 | 66 |
+| An edit from away after the relay's kill, 16 households | 0.53 | 1.16 | 2.08 | | |
+| The return of 179 devices: a first new change is listed | 3.0 | 9.9 | 27.9 | | |
+| ... all changes are listed | 19.5 | 42.0 | 43.3 | 724 | 28 |
+| Equal digests after the load | 0.4 | 1.0 | 3.6 | | |
+
+P1, P3 and P4 held, and nothing crossed households. None of 428 reads of 4 MiB failed while their relay was killed at 206 Mbit/s; the slowest took 1.3 s.
+**P2 failed 80 times**, with listings of up to 3.9 s and reads that waited up to 13 s or were refused. The 33 that were printed all began within 18 s of each other, when the return had every core busy.
+The first 90% of the devices computed for 12% of the return, and had 2.4 threads waiting for a core. The last were the household of 32, whose devices needed 8 to 9 CPU-seconds each for 60,000 changes and their links, without the optimizing compiler.
+
+| The quiet household, median in ms | Alone before | Under load, 75 rounds | Alone after | Slowdown |
+|---|---|---|---|---|
+| Return with 1,000 changes | 129 | 104 | 87 | 1.20 |
+| Edit | 30 | 16 | 11 | 1.49 |
+| Read of 4 MiB | 104 | 91 | 82 | 1.11 |
+| All three | 269 | 214 | 182 | **1.17** |
+
+So the relays are not the limit: each used 16 to 26 CPU-seconds. **What stands in the way of P2 is processor time.** A return costs 3 CPU-seconds per device, which is nothing on a device's own two cores, and is half a minute of the whole machine here.
+Two attempts cut the fleet's cost, virtual threads and the compact JVM; the next would be to send volume reports on the links. A fleet that spans machines would show whether P2 then holds, and is not built.
