@@ -83,3 +83,19 @@ That comparison was not repeated on busy cores.
 maintenance 1.4, the pages 1.2, the main thread 0.65, replication workers 0.4 and collection 0.25. Without compilers, rescan and maintenance, which is the roofline, about 3.5 s remain.
 Neither compiler option was kept: the first makes TLS and a backlog several times slower, and with the second the slower code used up what the compiler saved.
 The mapped files are evictable. Why there are 180 MB more of them than in the release was not traced.
+
+## Where the idle cost stands
+
+| `idle.py` | % of a core | Threads | Anonymous MB |
+|---|---|---|---|
+| `54846531`, 4 devices, two runs on 26 cores at a load of 230 | 0.39 to 0.55 | 62 | 167 to 175 |
+| With all changes above, at the same time | 0.19 to 0.28 | 58 | 150 to 161 |
+| 3 of 6 members off, one run at a load of 110 | 0.33 to 0.35 | 62 | 153 to 164 |
+| `11f352f7`, 6 devices, one run on an idle virtual machine with 8 cores | 0.41 to 0.50 | 59 | 156 to 159 |
+
+**The target of 0.2% is missed.** On 8 cores G1's refinement thread woke 20 times a second and took 0.16%; on 26 cores it slept, except with `ParallelGCThreads=4`. `-XX:-G1UseConcRefinement` [removed that cost before](jvm-options.md#twenty-options), and should be tried again against T1.
+The rest is the timer (0.06 to 0.075% for 3.6 wake-ups a second), the polls (0.06 to 0.07), the compilers (0.045 to 0.07) and the apply thread (0.025).
+The roofline is the 1.25 wake-ups a second that detect a suspend, about 0.025% at this cost per wake-up.
+
+An idle device with 3 million files was not measured. At a load of 200, `bench t11 --devices 3` found 17 and 23% of a core and 37 to 51 MB an hour after its two minutes of settling; `54846531` had 0.52%.
+The devices were probably still comparing copies, which the release does less of. That was not verified.
