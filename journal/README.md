@@ -154,6 +154,7 @@ Each file records one design decision: the problem, every option with its number
 - [Memory that a peer controls](memory-bounds.md)
 - [Modules and packages](module-layout.md)
 - [The structure of a device](structure.md)
+- [The figures of versions 0.2.0 and 0.3.0](figures-of-0.2.0.md)
 - [One interface for the operating system](platform-interface.md)
 - [One scheduler](scheduler.md)
 - [An idle device](idle-device.md)

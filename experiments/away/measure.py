@@ -2,7 +2,7 @@
 """Measures a laptop that is away, behind real NAT and a delayed link, beside plain TCP on that link. Prints JSON lines.
 
 Run it as root from the project's root, after ./hometree has built. The delay needs Debian's vde-switch and
-vde-wirefilter. See docs/guides/away.md for the results.
+vde-wirefilter. See docs/performance.md for the results.
 """
 
 import argparse
