@@ -99,3 +99,5 @@ The first 90% of the devices computed for 12% of the return, and had 2.4 threads
 
 So the relays are not the limit: each used 16 to 26 CPU-seconds. **What stands in the way of P2 is processor time.** A return costs 3 CPU-seconds per device, which is nothing on a device's own two cores, and is half a minute of the whole machine here.
 Two attempts cut the fleet's cost, virtual threads and the compact JVM; the next would be to send volume reports on the links. A fleet that spans machines would show whether P2 then holds, and is not built.
+
+No run of 500 devices was made on the final code, or on a machine without other work.
