@@ -9,7 +9,7 @@ import shutil
 import time
 
 from household import wait_for_convergence, wait_until
-from member_support import NOTE_SCRIPT, PAGE_SCRIPT, TICKET, read_json, start_members, wait_for_member
+from member_support import NOTE_SCRIPT, PAGE_SCRIPT, TICKET, read_json, start_members, wait_for_restarted_nas
 from phone_support import IS_CONTROL, Phone, require_condition, run_phone_case
 
 
@@ -19,7 +19,7 @@ def find_violation() -> str | None:
         shutil.copytree(nas.home, root / "backup")
         nas.start_process()
         wait_for_convergence(nas, desktop, laptop)
-        wait_for_member(phone, "nas")
+        wait_for_restarted_nas(phone)
         if not IS_CONTROL:
             nas.call_api("POST", "sync/pause")
         phone.run_script(PAGE_SCRIPT + NOTE_SCRIPT, TICKET, "first")

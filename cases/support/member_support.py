@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,6 +13,8 @@ VOLUME = "/Devices/desktop/disk"
 TICKET = f"{VOLUME}/trip/ticket.txt"
 PAGE_SCRIPT = "const { modules } = await import(new URL('main.js', location));"
 SESSION_ITEM = "localStorage[`session:${location.pathname}`]"
+# Exceeds the page's polling interval and the 5 s that a selection of a member can take.
+SELECTION_SETTLE_S = 8
 NOTE_SCRIPT = """
 const { getJson, sendJson } = modules["core/api.js"];
 const { id, attribute_revisions: revisions } = await getJson("stat", { path: arguments[0] });
@@ -54,3 +57,22 @@ def wait_for_member(phone: Phone, *names: str) -> str:
         "return !liveState.errorCode && liveState.status?.device_name"
     )
     return require_condition(lambda: (name := phone.run_script(script)) in names and name, f"one of {names}")
+
+
+def wait_for_restarted_nas(phone: Phone) -> None:
+    """Returns once the page has used only the NAS for a while. Just after its restart, the page still shows the NAS's
+    former status, although it may be about to select another member.
+    """
+    script = PAGE_SCRIPT + (
+        "return modules['core/api.js'].getMemberPath() || modules['core/live.js'].liveState.errorCode"
+    )
+    selected_since = time.monotonic()
+
+    def is_settled() -> bool:
+        nonlocal selected_since
+        if phone.run_script(script):
+            selected_since = time.monotonic()
+        return time.monotonic() - selected_since > SELECTION_SETTLE_S
+
+    require_condition(is_settled, "the page's return to the NAS")
+    wait_for_member(phone, "nas")
