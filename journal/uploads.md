@@ -43,3 +43,4 @@ On a machine with a load of about 90 on 32 cores, 30 photos of 20 KB took 0.15 s
 On an idle machine at 1 Gbit/s, in three runs, 200 files of 4 MB reached 91 to 92% of TCP's rate, but one file of 1 GB only 80 to 87%. Repeating that `put`, which sends nothing, took 8.5 to 9.5 s.
 So the limit was the command's SHA-256: commands run without the optimizing compiler, and only that uses the processor's SHA instructions. `put` and `backup` now have it.
 For 500 MB on a busy machine, in three alternating runs, the command's CPU time fell from 5.4 to 6.7 s to 1.0 to 1.2 s. That of `backup list` stayed at 0.5 s.
+On an idle machine, in three alternating runs, the file of 1 GB then reached 95% of TCP instead of 86 to 91%, and repeating its `put` took 1.5 s instead of 8.4 to 9.1 s.
