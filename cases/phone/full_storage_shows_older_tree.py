@@ -9,21 +9,17 @@ import shutil
 import time
 
 from household import wait_for_convergence, wait_until
-from member_support import SESSION_ITEM, TICKET, read_json, start_members, wait_for_member
+from member_support import SESSION_ITEM, TICKET, read_json, start_members, wait_for_member, wait_for_restarted_nas
 from phone_support import IS_CONTROL, Phone, require_condition, run_phone_case
 
 
 def find_violation() -> str | None:
     with start_members(Phone) as (root, phone, nas, desktop, laptop):
-        # Through another member, the phone could see a change that the paused NAS lacks, and then sync with neither.
-        for member in desktop, laptop:
-            member.call_api("DELETE", "lan")
-        wait_for_convergence(nas, desktop, laptop)
         nas.kill_process()
         shutil.copytree(nas.home, root / "backup")
         nas.start_process()
         wait_for_convergence(nas, desktop, laptop)
-        wait_for_member(phone, "nas")
+        wait_for_restarted_nas(phone)
         old_token = phone.run_script(f"return {SESSION_ITEM}")
         if not IS_CONTROL:
             nas.call_api("POST", "sync/pause")
