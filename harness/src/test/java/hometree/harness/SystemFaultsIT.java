@@ -82,7 +82,8 @@ class SystemFaultsIT {
     try (LocalHousehold _ = startDevice(List.of())) {
       assertNotesFollowFiles();
       String id = readId("tour/c.txt");
-      runScript("umount disk");
+      // The disk is busy while a pass of the scanner runs.
+      runScript("for _ in {1..50}; do umount disk && exit; sleep 0.1; done; exit 1");
       nas.runCommand("volume", "rescan");
       assertThat(readId("tour/c.txt")).isEqualTo(id);
       runScript(mountCommand);
