@@ -65,7 +65,7 @@ class TreeChanges:
                 request_json(member.device, "POST", f"folders/{generator.choice(['link', 'link', 'unlink'])}",
                              {"folder": folder, "ids": [file_id]})
             elif conflicts := [conflict for conflict in request_json(member.device, "GET", "conflicts")["entries"]
-                               if "/notes/" not in conflict["path"]]:
+                               if "/notes/" not in (conflict["path"] or "")]:
                 conflict = generator.choice(conflicts)
                 request_json(member.device, "POST", "conflicts/resolve", {
                     "keep": conflict["losers"][0]["revision"], "discard": [conflict["winner"]["revision"]]})
