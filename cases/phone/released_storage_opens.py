@@ -1,6 +1,6 @@
 """What a release stored on a phone opens whole: its pinned files open offline, and each pending edit counts once.
 
-The archive comes from support/write_phone_fixture.py. It lacks the volume, so no pinned file can be downloaded again.
+Each archive comes from support/write_phone_fixture.py. It lacks the volume, so no pinned file can be downloaded again.
 --control omits the second delivery, from a restored copy of the same storage.
 """
 
@@ -15,7 +15,7 @@ from pathlib import Path
 from household import Device
 from phone_support import HOST_NAME, IS_CONTROL, Phone, enable_lan_listener, require_condition, run_phone_case
 
-ARCHIVE_PATH = Path("cases/fixtures/phone-54846531.tar.xz")
+ARCHIVE_PATHS = [Path(f"cases/fixtures/phone-{commit}.tar.xz") for commit in ("54846531", "36c0bc8c")]
 DISK = "/Devices/nas/disk"
 TICKET = f"{DISK}/trip/ticket.txt"
 TEXTS_BY_PATH = {f"{DISK}/trip/hotel.txt": "room 7", "/Papers/visa.md": "valid"}
@@ -93,7 +93,7 @@ def describe_edits(nas: Device) -> dict:
     }
 
 
-def find_violation() -> str | None:
+def check_archive(archive_path: Path) -> str | None:
     expected_edits = {
         "attributes": {"note": "window seat ☕", "rating": "4", "display_name": "Outbound.txt"},
         "tags": ["train"],
@@ -103,7 +103,7 @@ def find_violation() -> str | None:
     }
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         root = Path(directory)
-        with tarfile.open(ARCHIVE_PATH) as archive:
+        with tarfile.open(archive_path) as archive:
             archive.extractall(root)
         nas = Device(root, "nas", "512m")
         stack.callback(nas.kill_process)
@@ -128,6 +128,13 @@ def find_violation() -> str | None:
             if violation := find_pin_violation(phone, nas):
                 return f"after the first sync, {violation}"
         return "the second delivery changed the tree" if len(tree_digests) > 1 else None
+
+
+def find_violation() -> str | None:
+    for archive_path in ARCHIVE_PATHS:
+        if violation := check_archive(archive_path):
+            return f"{archive_path.name}: {violation}"
+    return None
 
 
 run_phone_case(find_violation)

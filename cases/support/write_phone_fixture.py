@@ -23,7 +23,11 @@ const waitFor = (request) => new Promise((resolve) => (request.onsuccess = () =>
 async function encode(value) {
   if (value instanceof ArrayBuffer) return { $buffer: new Uint8Array(value).toBase64() };
   if (value instanceof Blob) return { $blob: (await value.bytes()).toBase64(), type: value.type };
-  return value?.blob ? { ...value, blob: await encode(value.blob) } : value;
+  if (value === null || typeof value !== "object") return value;
+  if (Array.isArray(value)) return Promise.all(value.map(encode));
+  if (value.constructor !== Object) throw new Error(`cannot encode a value of type ${value.constructor.name}`);
+  const entries = Object.entries(value).map(async ([key, member]) => [key, await encode(member)]);
+  return Object.fromEntries(await Promise.all(entries));
 }
 const database = await waitFor(indexedDB.open("hometree"));
 const stores = [];
@@ -51,7 +55,7 @@ def encode_png(size: int) -> bytes:
 def queue_write(phone: Phone, method: str, operation: str, body: dict, **query: str) -> None:
     phone.run_script(
         """
-        const { routeRequest } = await import(new URL("offline/transport.js", location));
+        const { routeRequest } = (await import(new URL("main.js", location))).modules["offline/transport.js"];
         const [method, operation, body, query, directory] = arguments;
         await routeRequest("GET", "list", { query: { path: directory } });
         await routeRequest(method, operation, { query, body: JSON.stringify(body) });
