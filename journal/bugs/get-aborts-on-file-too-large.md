@@ -1,0 +1,11 @@
+# `get` stops at a file that is too large for the destination
+
+**Found by** the independent test of the clients.
+
+**Symptom.** One write failed with `EFBIG`, as it does for a video of 4 GiB on FAT32. `get` printed only "File too large" and exited with 1. It named no file, and did not copy the rest of the directory.
+
+**Cause.** `GetCommand.runDownload` handles `FileSystemException`, but a failed write is a plain `IOException`.
+
+**Fix:** open.
+
+**Test.** `cases/content/get_aborts_on_file_too_large.py` is an expected failure. It uses `RLIMIT_FSIZE`.
