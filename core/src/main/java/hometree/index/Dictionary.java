@@ -58,7 +58,8 @@ final class Dictionary {
     }
     byte[] bytes = value.getBytes(UTF_8);
     HashTable current = table;
-    for (int slot = hashBytes(bytes); ; slot++) {
+    int firstSlot = hashBytes(bytes);
+    for (int slot = firstSlot; ; slot = advanceProbe(current, slot, firstSlot)) {
       int index = current.indexes.get(slot & current.mask);
       if (index == RecordTable.NONE) {
         absentCache[cacheSlot] = new AbsentEntry(count, value);
@@ -137,12 +138,21 @@ final class Dictionary {
     table = rebuilt;
   }
 
-  private static void insertIndex(HashTable target, byte[] value, int index) {
-    int slot = hashBytes(value);
+  private void insertIndex(HashTable target, byte[] value, int index) {
+    int firstSlot = hashBytes(value);
+    int slot = firstSlot;
     while (target.indexes.get(slot & target.mask) != RecordTable.NONE) {
-      slot++;
+      slot = advanceProbe(target, slot, firstSlot);
     }
     target.indexes.set(slot & target.mask, index);
+  }
+
+  /** Returns the slot after {@code slot}. Only a damaged table has no empty one. */
+  private int advanceProbe(HashTable probed, int slot, int firstSlot) {
+    if (slot - firstSlot == probed.mask) {
+      throw verifier.reportDamage("the hash table of a dictionary has no empty slot");
+    }
+    return slot + 1;
   }
 
   private static int hashBytes(byte[] value) {

@@ -144,7 +144,7 @@ final class RecordCatalog {
   /** Returns the property of the same subject that was added before {@code record}, or NONE. */
   int getNextProperty(int record) {
     int distance = (int) propertyDistances.get(record);
-    return distance == 0 ? NONE : record - distance;
+    return distance == 0 ? NONE : verifier.requireEarlier(record - distance, record);
   }
 
   Stream<LinkArray> streamLinkArrays() {

@@ -152,8 +152,7 @@ public final class RecordTable {
 
   /** Makes {@link #isDamaged} true, and returns the exception to throw. */
   public DamagedIndexException reportDamage(String detail) {
-    verifier.recordDamage(detail);
-    return new DamagedIndexException(detail);
+    return verifier.reportDamage(detail);
   }
 
   DamagedIndexException reportDamage(Page page) {
@@ -240,7 +239,7 @@ public final class RecordTable {
 
   /** Returns the row that {@code row} replaced, or {@link #NONE}. */
   public int getPreviousRow(int row) {
-    return (int) previousRows.get(row);
+    return verifier.requireEarlier((int) previousRows.get(row), row);
   }
 
   /** Returns the record of the winner's parent; for a property, the record of its subject. */
@@ -505,7 +504,7 @@ public final class RecordTable {
   /** Returns the previous row that is not a deletion and has the parent of {@code row}, or NONE. */
   int getSiblingRow(int row) {
     int distance = (int) siblingDistances.get(row);
-    return distance == 0 ? NONE : row - distance;
+    return distance == 0 ? NONE : verifier.requireEarlier(row - distance, row);
   }
 
   /**

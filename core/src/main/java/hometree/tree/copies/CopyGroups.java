@@ -160,6 +160,7 @@ public final class CopyGroups {
       firstIndex = GroupLinks.isFirst(link) ? ring.size() : firstIndex;
       ring.add(member);
       member = GroupLinks.getPreviousRow(link);
+      context.snapshot.getTable().getVerifier().requireIntact();
     } while (member != row);
     int[] members = new int[ring.size()];
     for (int index = 0; index < members.length; index++) {

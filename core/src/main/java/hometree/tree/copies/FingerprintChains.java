@@ -105,11 +105,7 @@ final class FingerprintChains {
 
   /** Returns the next older node of the chain, or NONE. */
   int getPreviousNode(int node) {
-    int previous = (int) nodes.get(node);
-    if (previous >= node) {
-      throw table.reportDamage("fingerprint node " + node + " links to the later node " + previous);
-    }
-    return previous;
+    return table.getVerifier().requireEarlier((int) nodes.get(node), node);
   }
 
   /**
@@ -163,12 +159,14 @@ final class FingerprintChains {
   }
 
   private int findSlot(int key) {
-    for (int slot = HashCommon.mix(key); ; slot++) {
-      int index = 2 * (slot & (slotCount - 1));
-      if (slots.get(index) == NONE || slots.get(index + 1) == key) {
-        return slot & (slotCount - 1);
+    int firstSlot = HashCommon.mix(key);
+    for (int probeCount = 0; probeCount < Math.max(1, slotCount); probeCount++) {
+      int slot = (firstSlot + probeCount) & (slotCount - 1);
+      if (slots.get(2 * slot) == NONE || slots.get(2 * slot + 1) == key) {
+        return slot;
       }
     }
+    throw table.reportDamage("the hash table of fingerprints has no empty slot");
   }
 
   private void reserveSlots(int expectedKeyCount) {

@@ -2,6 +2,7 @@ package hometree.tree.copies;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.index.BlockVerifier;
 import hometree.index.DerivedState;
 import hometree.index.LinkArray;
 import hometree.index.LongColumn;
@@ -17,11 +18,13 @@ final class RowLog {
   /** Per entry: the row and the previous entry of that row, and then the value. */
   private final LongColumn entries;
 
+  private final BlockVerifier verifier;
   private int entryCount;
 
   /** Continues the log {@code prefix}, which is empty or a result of {@link #getPrefix}. */
   RowLog(RecordTable table, DerivedState.Prefix prefix) {
     newestEntries = table.createLinkArray();
+    verifier = table.getVerifier();
     entries = prefix.column();
     entryCount = prefix.length() / 2;
     for (int entry = 0; entry < entryCount; entry++) {
@@ -68,7 +71,7 @@ final class RowLog {
   private long findValue(int newestEntry, int prefixLength) {
     int entry = newestEntry;
     while (entry >= prefixLength) {
-      entry = (int) entries.get(2 * entry);
+      entry = verifier.requireEarlier((int) entries.get(2 * entry), entry);
     }
     return entry == NONE ? 0 : entries.get(2 * entry + 1);
   }

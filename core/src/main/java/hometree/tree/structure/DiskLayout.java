@@ -102,8 +102,13 @@ public final class DiskLayout {
     return isCut || !isContainer(parent) ? LOST : parent;
   }
 
-  /** Returns the container that shows {@code record}, or NONE for a volume and for LOST. */
+  /**
+   * Returns the container that shows {@code record}, or NONE for a volume and for LOST.
+   *
+   * @throws hometree.index.DamagedIndexException if the index is damaged, which may form a cycle
+   */
   public int getParentContainer(int record) {
+    table.getVerifier().requireIntact();
     if (record == LOST) {
       return NONE;
     }
@@ -206,6 +211,7 @@ public final class DiskLayout {
 
   /** Returns the next record on the way up from {@code record}; a volume and LOST end the way. */
   private int climbToVolume(int record, int row) {
+    table.getVerifier().requireIntact();
     RecordType type = row == NONE ? null : table.getType(row);
     if (type == RecordType.DIRECTORY && !cutRecords.contains(record)) {
       return table.getParentRecord(row);

@@ -90,6 +90,7 @@ public final class SubtreeSums {
     Frame(IndexSource source, int container) {
       this.container = container;
       RecordTable table = source.snapshot().getTable();
+      table.getVerifier().requireIntact();
       source
           .resolver()
           .forEachChild(

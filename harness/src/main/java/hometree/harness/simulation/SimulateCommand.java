@@ -2,6 +2,7 @@ package hometree.harness.simulation;
 
 import hometree.harness.InvariantViolation;
 import hometree.harness.identity.PromiseOptions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,6 +44,12 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "Seeds that run at once (default: one per core).")
   int threadCount = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "Fail a seed whose scenario takes longer (default: ${DEFAULT-VALUE}).")
+  int timeoutSeconds = 300;
+
   @Mixin PromiseOptions promiseOptions = new PromiseOptions();
 
   private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
@@ -77,8 +84,9 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     try {
       for (Scenario scenario : scenarios) {
-        scenario
-            .runSeed(seed, promiseOptions.getPromises())
+        SeedTimeout.runWithTimeout(
+                Duration.ofSeconds(timeoutSeconds),
+                () -> scenario.runSeed(seed, promiseOptions.getPromises()))
             .forEach((name, count) -> totals.merge(name, count, Long::sum));
       }
     } catch (Error | RuntimeException e) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import hometree.harness.identity.Promise;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -135,6 +136,15 @@ class SimulationTest {
   @Test
   void olderEditThatSupersedesADuplicateRevealsNoReplacedNote() {
     assertThat(Scenario.PHONES.runSeed(5157, PROMISES)).containsKey("killed browsers");
+  }
+
+  /** On commit 36c0bc8c this seed loops over a damaged hash table. */
+  @Test
+  void damagedHashTableIsRebuilt() {
+    assertThatCode(() ->
+            SeedTimeout.runWithTimeout(
+                Duration.ofMinutes(5), () -> Scenario.FILES.runSeed(61004440, PROMISES)))
+        .doesNotThrowAnyException();
   }
 
   /** These fail on commit 54846531: see journal/rare-identity-failures.md. */
