@@ -26,7 +26,7 @@ final class StateFormat {
   static final String FILE_NAME = "format";
 
   /** Earlier programs would take newer records for damage and drop them, so they must refuse it. */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   private interface Step {
     void apply(StateDirectory directory) throws IOException;

@@ -43,7 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * has only joined. All are paused, so none dials its saved addresses.
  */
 @ParameterizedClass
-@ValueSource(strings = {"9e3c914", "25e4ff2", "bf24f69", "5484653"})
+@ValueSource(strings = {"9e3c914", "25e4ff2", "bf24f69", "5484653", "36c0bc8"})
 class ReleasedStateTest {
   @Parameter String commit;
   @TempDir Path root;
@@ -78,7 +78,7 @@ class ReleasedStateTest {
         client.get("/v1/list?path=/").requireJson();
         assertThat(describeSettings(client)).isEqualTo(readLines(name + ".settings"));
         assertHoldsRecordsOf(name, device);
-        assertThat(root.resolve(name + "/format")).hasContent("hometree state 5");
+        assertThat(root.resolve(name + "/format")).hasContent("hometree state 6");
         assertThat(device.node().getStatus().warnings())
             .noneMatch(line -> line.contains("damaged"));
       }

@@ -35,7 +35,7 @@ public record Hello(
     AdmissionChain admissions,
     List<Statement> keyStatements) {
   /** Devices with different values refuse each other. */
-  public static final int PROTOCOL_VERSION = 7;
+  public static final int PROTOCOL_VERSION = 8;
 
   /** A stranger's hello must not cost many verifications. */
   static final int MAX_STATEMENT_COUNT = 64;

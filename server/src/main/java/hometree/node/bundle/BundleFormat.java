@@ -23,7 +23,7 @@ import javax.crypto.spec.SecretKeySpec;
  */
 final class BundleFormat {
   static final byte[] MAGIC = "hometree-bundle\n".getBytes(StandardCharsets.US_ASCII);
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   /** Earlier versions have the same layout, and a subset of the encodings and records. */
   static final int MIN_VERSION = 1;
