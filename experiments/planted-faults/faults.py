@@ -216,7 +216,7 @@ DISK_FAULTS = {
     "count-symbolic-link-as-file": create_test_fault(
         "tree/report/DiskUsage.java", "entry.type() == EntryType.FILE ?", "true ?", "ReportTest"),
     "follow-fingerprint-cycle": create_test_fault(
-        "tree/copies/FingerprintChains.java", "if (previous >= node)", "if (false)", "FingerprintChainsTest"),
+        "index/BlockVerifier.java", "if (next >= current)", "if (false)", "FingerprintChainsTest"),
     "hide-clock-skew": create_test_fault(
         "node/DeviceStatus.java", "skew.abs().compareTo(MAX_CLOCK_SKEW)", "skew.compareTo(MAX_CLOCK_SKEW)",
         "DeviceStatusTest"),
