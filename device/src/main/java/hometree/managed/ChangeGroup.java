@@ -2,31 +2,25 @@ package hometree.managed;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.model.Sha256;
 import hometree.scan.disk.DirectoryHandle;
-import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies independent changes together. Each step's fsyncs run concurrently, so that the file
@@ -35,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>sync the staged files;
  *   <li>give each file that will be replaced a second name at its version's path, and sync that;
- *   <li>rename, and sync the directories.
+ *   <li>rename, and sync the directories and the renamed files;
+ *   <li>undo the changes that have failed in any step.
  * </ol>
  *
  * <p>A name therefore has its old or its new file at every instant, and the old one is durable as a
@@ -47,34 +42,93 @@ final class ChangeGroup {
     void applyTo(FileChange change) throws IOException;
   }
 
+  /** A running fsync, and the changes that fail with it. */
+  private record PendingSync(
+      Predicate<FileChange> isAffected, CompletableFuture<@Nullable IOException> failure) {}
+
   private final ManagedDirectory volume;
-  private final OpenDirectories directories;
   private final List<FileChange> changes;
+  private final ChangeGuard guard;
+  private final Object nameLock;
+  private final Map<FileChange, NameChange> nameChanges = new HashMap<>();
   private final Map<FileChange, HometreeException> failures = new LinkedHashMap<>();
   private final Set<VolumePath> changedDirectories = new HashSet<>();
+  private final List<PendingSync> syncs = new ArrayList<>();
+  private List<VolumePath> createdDirectories = List.of();
 
-  /** The versions of files that have not been replaced yet. */
-  private final Map<FileChange, VolumePath> preparedVersions = new LinkedHashMap<>();
-
-  ChangeGroup(ManagedDirectory volume, OpenDirectories directories, List<FileChange> changes) {
+  /** {@code nameLock} is held while names change. */
+  ChangeGroup(
+      ManagedDirectory volume, List<FileChange> changes, ChangeGuard guard, Object nameLock) {
     this.volume = volume;
-    this.directories = directories;
     this.changes = changes;
+    this.guard = guard;
+    this.nameLock = nameLock;
+    for (FileChange change : changes) {
+      if (change instanceof FileChange.Put put) {
+        nameChanges.put(change, new NameChange(volume, put));
+      } else if (change instanceof FileChange.Move move) {
+        nameChanges.put(change, new NameChange(volume, move));
+      }
+    }
   }
 
-  /** Returns the failures. {@code lock} is held while names change. */
-  List<FileChange.Failure> applyChanges(Object lock) {
-    syncStagedFiles();
-    synchronized (lock) {
-      runStep(this::prepareTarget);
-      syncChangedDirectories();
-      runStep(this::changeName);
-      removeUnusedEntries();
+  /** Returns the failures, which are undone. */
+  List<FileChange.Failure> applyChanges(OpenDirectories directories) {
+    runStep(change -> syncStagedFile(directories, change));
+    awaitSyncs(directories);
+    synchronized (nameLock) {
+      runStep(change -> keepVersion(directories, change));
+      awaitSyncs(directories);
+      runStep(change -> changeName(directories, change));
     }
-    syncChangedDirectories();
-    return failures.entrySet().stream()
-        .map(failure -> new FileChange.Failure(failure.getKey(), failure.getValue()))
-        .toList();
+    createdDirectories = List.copyOf(directories.getCreatedDirectories());
+    runStep(change -> syncTarget(directories, change));
+    awaitSyncs(directories);
+    runStep(guard::checkAfter);
+    List<FileChange.Failure> result =
+        failures.entrySet().stream()
+            .map(failure -> new FileChange.Failure(failure.getKey(), failure.getValue()))
+            .toList();
+    if (!result.isEmpty()) {
+      undoChanges(directories, failures::containsKey);
+    }
+    return result;
+  }
+
+  /** Undoes the selected changes durably, as far as the disk allows. A deletion is final. */
+  void undoChanges(OpenDirectories directories, Predicate<FileChange> isSelected) {
+    List<VolumePath> unusedDirectories = new ArrayList<>(createdDirectories.reversed());
+    synchronized (nameLock) {
+      for (FileChange change : changes.reversed()) {
+        if (isSelected.test(change)) {
+          undoNameChange(directories, change);
+        } else {
+          unusedDirectories.remove(change.path());
+        }
+      }
+      for (VolumePath path : unusedDirectories) {
+        try {
+          directories.deleteEntry(path);
+          changedDirectories.remove(path);
+          changedDirectories.add(path.getParent());
+        } catch (IOException notEmpty) {
+          // A successful change uses the directory.
+        }
+      }
+    }
+    awaitSyncs(directories);
+  }
+
+  private void undoNameChange(OpenDirectories directories, FileChange change) {
+    NameChange nameChange = nameChanges.remove(change);
+    if (nameChange != null) {
+      addChangedDirectories(change, nameChange);
+      try {
+        nameChange.undoChange(directories);
+      } catch (IOException | InvalidPathException e) {
+        LoggerFactory.getLogger(ChangeGroup.class).debug("cannot undo {}", change, e);
+      }
+    }
   }
 
   private void runStep(Step step) {
@@ -89,176 +143,113 @@ final class ChangeGroup {
     }
   }
 
-  private void syncStagedFiles() {
-    Map<FileChange, CompletableFuture<@Nullable IOException>> syncs = new LinkedHashMap<>();
-    runStep(change -> {
-      if (change instanceof FileChange.Put put) {
-        if (!put.file().isFinished()) {
-          throw new HometreeException(
-              ErrorCode.INTERNAL_ERROR, "the staged file of " + put.path() + " is not finished");
-        }
-        DirectoryHandle staging = directories.openParent(put.file().getPath());
-        syncs.put(change, volume.startSync(() -> syncFile(staging, put.file())));
+  private void syncStagedFile(OpenDirectories directories, FileChange change) throws IOException {
+    if (change instanceof FileChange.Put put) {
+      if (!put.file().isFinished()) {
+        throw new HometreeException(
+            ErrorCode.INTERNAL_ERROR, "the staged file of " + put.path() + " is not finished");
       }
-    });
-    syncs.forEach((change, sync) -> {
-      IOException failure = sync.join();
-      if (failure != null) {
-        failures.put(change, volume.describeFailure(change.path(), failure));
-      }
-    });
-  }
-
-  private static void syncFile(DirectoryHandle staging, StagedFile staged) throws IOException {
-    FileName name = staged.getPath().getName();
-    staging.setModifiedTime(name, FileTime.fromMillis(staged.getModifiedMillis()));
-    staged.setCommittedAttributes(staging.readAttributes(name));
-    staging.syncFile(name);
-  }
-
-  private void prepareTarget(FileChange change) throws IOException {
-    switch (change) {
-      case FileChange.Put put -> keepVersion(put, put.versionPath());
-      case FileChange.Move move -> {
-        if (directories.readAttributes(move.source()) == null) {
-          throw new HometreeException(ErrorCode.NOT_FOUND, move.source() + " does not exist");
-        }
-        keepVersion(move, move.versionPath());
-      }
-      case FileChange.CreateDirectory _, FileChange.Delete _ -> {}
+      DirectoryHandle staging = directories.openParent(put.file().getPath());
+      startSync(change::equals, () -> put.file().syncContent(staging));
     }
   }
 
-  private void keepVersion(FileChange change, @Nullable VolumePath versionPath) throws IOException {
-    BasicFileAttributes replaced = directories.readAttributes(change.path());
-    if (replaced == null) {
+  private void keepVersion(OpenDirectories directories, FileChange change) throws IOException {
+    NameChange nameChange = nameChanges.get(change);
+    if (nameChange != null) {
+      nameChange.keepVersion(directories);
+      addChangedAncestors(nameChange.findVersionPath());
+    }
+  }
+
+  private void changeName(OpenDirectories directories, FileChange change) throws IOException {
+    guard.checkBefore(change);
+    NameChange nameChange = nameChanges.get(change);
+    if (nameChange != null) {
+      nameChange.renameSource(directories);
+      addChangedDirectories(change, nameChange);
+    } else if (change instanceof FileChange.Delete) {
+      try {
+        directories.deleteEntry(change.path());
+        changedDirectories.add(change.path().getParent());
+      } catch (NoSuchFileException | NotDirectoryException absent) {
+        // A repeated deletion succeeds.
+      }
+    } else {
+      if (change instanceof FileChange.CreateDirectory) {
+        directories.createDirectories(change.path());
+      } else {
+        directories.openParent(change.path()).readAttributes(change.path().getName());
+      }
+      addChangedAncestors(change.path());
+    }
+  }
+
+  /** A FUSE file system may ignore the fsync of a directory, but not that of a renamed file. */
+  private void syncTarget(OpenDirectories directories, FileChange change) throws IOException {
+    boolean isRenamed = nameChanges.containsKey(change);
+    BasicFileAttributes attributes =
+        isRenamed || change instanceof FileChange.Sync
+            ? directories.readAttributes(change.path())
+            : null;
+    if (attributes == null || !attributes.isRegularFile()) {
       return;
     }
-    if (versionPath == null || !replaced.isRegularFile()) {
-      throw new FileAlreadyExistsException(change.path().toString());
-    }
-    directories.createDirectories(versionPath.getParent());
-    BasicFileAttributes existing = directories.readAttributes(versionPath);
-    if (existing == null) {
-      try {
-        directories.linkFile(change.path(), versionPath);
-      } catch (IOException | UnsupportedOperationException noHardLinks) {
-        copyVersion(change.path(), versionPath, replaced);
-      }
-      preparedVersions.put(change, versionPath);
-    } else if (!existing.isRegularFile() || !hasEqualContent(versionPath, change.path())) {
-      // An equal file is what an interrupted attempt has left.
-      throw new FileAlreadyExistsException(versionPath.toString());
-    }
-    addChangedAncestors(versionPath);
+    DirectoryHandle parent = directories.openParent(change.path());
+    startSync(
+        change::equals,
+        () -> {
+          try {
+            parent.syncFile(change.path().getName());
+          } catch (AccessDeniedException | NoSuchFileException e) {
+            // Renaming needs no access to the file, and another program may move it on at once.
+            if (!isRenamed) {
+              throw e;
+            }
+          }
+        });
   }
 
-  private boolean hasEqualContent(VolumePath first, VolumePath second) throws IOException {
-    return Arrays.equals(computeDigest(first), computeDigest(second));
-  }
-
-  private byte[] computeDigest(VolumePath file) throws IOException {
-    MessageDigest digest = Sha256.createDigest();
-    try (InputStream content = Channels.newInputStream(directories.openFile(file))) {
-      content.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-    }
-    return digest.digest();
-  }
-
-  /** FAT and exFAT have no hard links. */
-  private void copyVersion(VolumePath current, VolumePath version, BasicFileAttributes attributes)
-      throws IOException {
-    try (StagedFile copy = volume.stageFile();
-        InputStream content = Channels.newInputStream(directories.openFile(current))) {
-      copy.transferFrom(content);
-      copy.finish(attributes.lastModifiedTime().toMillis());
-      syncFile(directories.openParent(copy.getPath()), copy);
-      directories.renameEntry(copy.getPath(), version);
-      copy.markCommitted();
-    }
-  }
-
-  private void changeName(FileChange change) throws IOException {
-    switch (change) {
-      case FileChange.Put put -> {
-        renameEntry(put.file().getPath(), put.path());
-        put.file().markCommitted();
-      }
-      case FileChange.Move move -> {
-        renameEntry(move.source(), move.path());
-        changedDirectories.add(move.source().getParent());
-      }
-      case FileChange.CreateDirectory creation -> directories.createDirectories(creation.path());
-      case FileChange.Delete deletion -> {
-        try {
-          directories.deleteEntry(deletion.path());
-          changedDirectories.add(deletion.path().getParent());
-        } catch (NoSuchFileException | NotDirectoryException absent) {
-          // A repeated deletion succeeds.
-        }
-        return;
-      }
-    }
-    preparedVersions.remove(change);
+  private void addChangedDirectories(FileChange change, NameChange nameChange) {
     addChangedAncestors(change.path());
-  }
-
-  private void renameEntry(VolumePath source, VolumePath target) throws IOException {
-    try {
-      directories.createDirectories(target.getParent());
-      directories.renameEntry(source, target);
-    } catch (NoSuchFileException e) {
-      if (directories.readAttributes(source) == null) {
-        throw e;
-      }
-      // The FUSE driver of exFAT refuses a name with ENOENT.
-      throw new InvalidPathException(
-          target.toString(), "the volume's file system does not allow this name");
+    addChangedAncestors(nameChange.findVersionPath());
+    if (change instanceof FileChange.Move) {
+      changedDirectories.add(nameChange.source.getParent());
     }
   }
 
   /** Another group, or a process that was killed, may have created an ancestor without a sync. */
-  private void addChangedAncestors(VolumePath path) {
-    for (VolumePath entry = path; !entry.isRoot(); entry = entry.getParent()) {
+  private void addChangedAncestors(@Nullable VolumePath path) {
+    for (VolumePath entry = path; entry != null && !entry.isRoot(); entry = entry.getParent()) {
       changedDirectories.add(entry.getParent());
     }
   }
 
-  /** Removes the versions and the empty directories that only failed changes have needed. */
-  private void removeUnusedEntries() {
-    if (failures.isEmpty()) {
-      return;
-    }
-    List<VolumePath> unused = new ArrayList<>(preparedVersions.values());
-    unused.addAll(directories.getCreatedDirectories().reversed());
-    changes.stream()
-        .filter(change -> !failures.containsKey(change))
-        .forEach(change -> unused.remove(change.path()));
-    for (VolumePath path : unused) {
-      try {
-        directories.deleteEntry(path);
-      } catch (IOException notEmpty) {
-        // A successful change uses the directory.
-      }
-    }
+  private void startSync(Predicate<FileChange> isAffected, ManagedDirectory.Sync sync) {
+    syncs.add(new PendingSync(isAffected, volume.startSync(sync)));
   }
 
-  private void syncChangedDirectories() {
-    List<CompletableFuture<@Nullable IOException>> syncs = new ArrayList<>();
+  /** Syncs the changed directories, and waits for those and the started syncs. */
+  private void awaitSyncs(OpenDirectories directories) {
     for (VolumePath directory : changedDirectories) {
       try {
-        syncs.add(volume.startSync(directories.openDirectory(directory)::syncEntries));
+        startSync(_ -> true, directories.openDirectory(directory)::syncEntries);
       } catch (IOException e) {
-        syncs.add(CompletableFuture.completedFuture(e));
+        syncs.add(new PendingSync(_ -> true, CompletableFuture.completedFuture(e)));
+      } catch (InvalidPathException refusedName) {
+        // No such directory can exist.
       }
     }
     changedDirectories.clear();
-    for (CompletableFuture<@Nullable IOException> sync : syncs) {
-      IOException failure = sync.join();
+    for (PendingSync sync : syncs) {
+      IOException failure = sync.failure().join();
       if (failure != null) {
-        changes.forEach(
-            change -> failures.putIfAbsent(change, volume.describeFailure(change.path(), failure)));
+        changes.stream()
+            .filter(sync.isAffected())
+            .forEach(change ->
+                failures.putIfAbsent(change, volume.describeFailure(change.path(), failure)));
       }
     }
+    syncs.clear();
   }
 }

@@ -33,6 +33,11 @@ public sealed interface FileChange {
   /** Deletes a file or an empty directory permanently, if it exists. */
   record Delete(VolumePath path) implements FileChange {}
 
-  /** A change that was refused, or that may not be durable. */
+  /** Makes the existing file {@code path} durable, which its writer may have left undone. */
+  record Sync(VolumePath path) implements FileChange {}
+
+  /**
+   * A change that was refused, and undone unless it is a {@link Delete} or the disk still fails.
+   */
   record Failure(FileChange change, HometreeException cause) {}
 }

@@ -25,6 +25,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -132,36 +133,80 @@ public final class ManagedDirectory {
    * changes. The staged file of a failed change can be committed again, or must be closed.
    */
   public List<FileChange.Failure> applyChanges(List<? extends FileChange> changes) {
+    return applyChanges(changes, ChangeGuard.NONE);
+  }
+
+  /** As {@link #applyChanges(List)}, with the checks of {@code guard}. */
+  public List<FileChange.Failure> applyChanges(
+      List<? extends FileChange> changes, ChangeGuard guard) {
     List<FileChange.Failure> failures = new ArrayList<>();
-    List<FileChange> group = new ArrayList<>();
-    Set<VolumePath> groupPaths = new HashSet<>();
-    Set<VolumePath> groupAncestors = new HashSet<>();
+    List<FileChange> validChanges = new ArrayList<>();
     for (FileChange change : changes) {
-      List<VolumePath> paths = listPaths(change);
       try {
-        paths.forEach(ManagedDirectory::requireValidPath);
+        listPaths(change).forEach(ManagedDirectory::requireValidPath);
+        validChanges.add(change);
       } catch (HometreeException e) {
         failures.add(new FileChange.Failure(change, e));
-        continue;
-      }
-      if (group.size() == MAX_GROUP_CHANGES
-          || paths.stream()
-              .anyMatch(path -> path.isWithinAny(groupPaths) || groupAncestors.contains(path))) {
-        failures.addAll(applyGroup(group));
-        group.clear();
-        groupPaths.clear();
-        groupAncestors.clear();
-      }
-      group.add(change);
-      groupPaths.addAll(paths);
-      for (VolumePath path : paths) {
-        for (VolumePath ancestor = path.getParent();
-            groupAncestors.add(ancestor);
-            ancestor = ancestor.getParent()) {}
       }
     }
-    failures.addAll(applyGroup(group));
+    for (List<FileChange> group : splitIntoGroups(validChanges)) {
+      List<FileChange> applied = new ArrayList<>(group);
+      try {
+        for (FileChange.Failure failure :
+            runOperation(null, new ChangeGroup(this, group, guard, nameLock)::applyChanges)) {
+          failures.add(failure);
+          applied.remove(failure.change());
+        }
+        markCommitted(applied);
+      } catch (HometreeException e) {
+        group.forEach(change -> failures.add(new FileChange.Failure(change, e)));
+      }
+    }
     return failures;
+  }
+
+  /**
+   * Applies all of {@code changes} in order, or undoes them and throws the first failure. A crash
+   * can leave some of them applied. None may be a {@link FileChange.Delete}.
+   */
+  public void applyAllOrNone(List<? extends FileChange> changes, ChangeGuard guard) {
+    changes.forEach(change -> listPaths(change).forEach(ManagedDirectory::requireValidPath));
+    List<ChangeGroup> startedGroups = new ArrayList<>();
+    try {
+      for (List<FileChange> group : splitIntoGroups(changes)) {
+        List<FileChange.Failure> failures =
+            runOperation(
+                null,
+                directories -> {
+                  startedGroups.add(new ChangeGroup(this, group, guard, nameLock));
+                  return startedGroups.getLast().applyChanges(directories);
+                });
+        if (!failures.isEmpty()) {
+          throw failures.getFirst().cause();
+        }
+      }
+    } catch (HometreeException e) {
+      for (ChangeGroup group : startedGroups.reversed()) {
+        runOperation(
+            null,
+            directories -> {
+              group.undoChanges(directories, _ -> true);
+              return true;
+            });
+      }
+      throw e;
+    }
+    markCommitted(changes);
+  }
+
+  /** Returns whether both attributes exist and are those of one file in one state. */
+  public static boolean isSameFile(
+      @Nullable BasicFileAttributes first, @Nullable BasicFileAttributes second) {
+    return first != null
+        && second != null
+        && Objects.equals(first.fileKey(), second.fileKey())
+        && first.size() == second.size()
+        && first.lastModifiedTime().equals(second.lastModifiedTime());
   }
 
   /** Makes the existing file {@code path} durable, which a killed process may have left undone. */
@@ -356,15 +401,37 @@ public final class ManagedDirectory {
     return paths;
   }
 
-  private List<FileChange.Failure> applyGroup(List<FileChange> group) {
-    try {
-      return group.isEmpty()
-          ? List.of()
-          : runOperation(
-              null,
-              directories -> new ChangeGroup(this, directories, group).applyChanges(nameLock));
-    } catch (HometreeException e) {
-      return group.stream().map(change -> new FileChange.Failure(change, e)).toList();
+  /** The changes of one group are independent of each other. */
+  private static List<List<FileChange>> splitIntoGroups(List<? extends FileChange> changes) {
+    List<List<FileChange>> groups = new ArrayList<>();
+    Set<VolumePath> groupPaths = new HashSet<>();
+    Set<VolumePath> groupAncestors = new HashSet<>();
+    for (FileChange change : changes) {
+      List<VolumePath> paths = listPaths(change);
+      if (groups.isEmpty()
+          || groups.getLast().size() == MAX_GROUP_CHANGES
+          || paths.stream()
+              .anyMatch(path -> path.isWithinAny(groupPaths) || groupAncestors.contains(path))) {
+        groups.add(new ArrayList<>());
+        groupPaths.clear();
+        groupAncestors.clear();
+      }
+      groups.getLast().add(change);
+      groupPaths.addAll(paths);
+      for (VolumePath path : paths) {
+        for (VolumePath ancestor = path.getParent();
+            groupAncestors.add(ancestor);
+            ancestor = ancestor.getParent()) {}
+      }
+    }
+    return groups;
+  }
+
+  private static void markCommitted(List<? extends FileChange> changes) {
+    for (FileChange change : changes) {
+      if (change instanceof FileChange.Put put) {
+        put.file().markCommitted();
+      }
     }
   }
 

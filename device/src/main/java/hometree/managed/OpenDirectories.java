@@ -80,6 +80,12 @@ final class OpenDirectories implements AutoCloseable {
     openParent(source).renameEntry(source.getName(), openParent(target), target.getName());
   }
 
+  boolean tryRenameEntry(VolumePath source, VolumePath target, DirectoryHandle.RenameMode mode)
+      throws IOException {
+    return openParent(source)
+        .tryRenameEntry(source.getName(), openParent(target), target.getName(), mode);
+  }
+
   void deleteEntry(VolumePath path) throws IOException {
     // Windows deletes no open directory.
     DirectoryHandle handle = handles.remove(path);

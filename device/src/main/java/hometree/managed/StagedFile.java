@@ -1,12 +1,14 @@
 package hometree.managed;
 
 import hometree.model.Sha256;
+import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -119,8 +121,11 @@ public final class StagedFile implements AutoCloseable {
     return Objects.requireNonNull(committedAttributes);
   }
 
-  void setCommittedAttributes(BasicFileAttributes attributes) {
-    committedAttributes = attributes;
+  /** Makes the finished file durable, with its mtime. */
+  void syncContent(DirectoryHandle staging) throws IOException {
+    staging.setModifiedTime(path.getName(), FileTime.fromMillis(modifiedMillis));
+    committedAttributes = staging.readAttributes(path.getName());
+    staging.syncFile(path.getName());
   }
 
   public long getSize() {
@@ -129,10 +134,6 @@ public final class StagedFile implements AutoCloseable {
 
   VolumePath getPath() {
     return path;
-  }
-
-  long getModifiedMillis() {
-    return modifiedMillis;
   }
 
   boolean isFinished() {

@@ -22,6 +22,14 @@ public interface DirectoryHandle extends AutoCloseable {
     DirectoryHandle openDirectory(Path directory) throws IOException;
   }
 
+  /** What an atomic rename does with an entry that has the target's name. */
+  enum RenameMode {
+    /** It stays, and the rename throws {@link java.nio.file.FileAlreadyExistsException}. */
+    NO_REPLACE,
+    /** It gets the source's name. */
+    EXCHANGE
+  }
+
   /** Receives the names of a listing. */
   @FunctionalInterface
   interface NameVisitor {
@@ -50,6 +58,13 @@ public interface DirectoryHandle extends AutoCloseable {
 
   /** Renames atomically, replacing a file. {@code target} must be below the same root. */
   void renameEntry(FileName name, DirectoryHandle target, FileName targetName) throws IOException;
+
+  /** As {@link #renameEntry}, or returns false if the file system lacks {@code mode}. */
+  default boolean tryRenameEntry(
+      FileName name, DirectoryHandle target, FileName targetName, RenameMode mode)
+      throws IOException {
+    return false;
+  }
 
   /** Creates a hard link. {@code target} must be below the same root. */
   void linkFile(FileName name, DirectoryHandle target, FileName targetName) throws IOException;

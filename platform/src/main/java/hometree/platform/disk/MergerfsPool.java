@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks mergerfs for the directories that it unites. */
-final class MergerfsPool {
+public final class MergerfsPool {
   private static final String CONTROL_FILE = ".mergerfs";
   private static final int MAX_VALUE_BYTES = 65_536;
 
@@ -65,6 +65,18 @@ final class MergerfsPool {
   static @Nullable Path findBranchFile(Path file) {
     String value = tryReadAttribute(file, "fullpath");
     return value == null ? null : MountTable.parsePath(value);
+  }
+
+  /** Returns the accessible directories that {@code directory} unites; none outside a pool. */
+  public static List<Path> listBranchDirectories(Path directory) {
+    String paths = tryReadAttribute(directory, "allpaths");
+    return paths == null
+        ? List.of()
+        : Stream.of(paths.split("\0", -1))
+            .filter(path -> !path.isEmpty())
+            .map(MountTable::parsePath)
+            .filter(path -> Files.isDirectory(path) && Files.isReadable(path))
+            .toList();
   }
 
   /** Other file systems fail to return the attribute in various ways. */

@@ -1,5 +1,6 @@
 package hometree.platform.linux;
 
+import hometree.platform.disk.MergerfsPool;
 import hometree.platform.disk.NativeBuffer;
 import hometree.platform.disk.NativePaths;
 import hometree.platform.disk.PathDirectoryHandle;
@@ -7,14 +8,19 @@ import hometree.platform.disk.Syscall;
 import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
+import hometree.store.DirectorySync;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 
 /** A directory descriptor, which the JDK's file operations use through {@code /proc/self/fd}. */
 final class LinuxDirectoryHandle extends PathDirectoryHandle {
   private static final int AT_FDCWD = -100;
+  private static final int EEXIST = 17;
   private static final int ENOTDIR = 20;
+  private static final int RENAME_NOREPLACE = 1;
+  private static final int RENAME_EXCHANGE = 2;
   private static final int O_DIRECTORY = Syscall.isArm() ? 0x4000 : 0x10000;
   private static final int O_NOFOLLOW = Syscall.isArm() ? 0x8000 : 0x20000;
 
@@ -32,6 +38,38 @@ final class LinuxDirectoryHandle extends PathDirectoryHandle {
   @Override
   public DirectoryHandle openChild(FileName name) throws IOException {
     return openAt(descriptor, name.bytes(), O_NOFOLLOW);
+  }
+
+  /** After any other error, the caller's plain rename reports the cause in the JDK's words. */
+  @Override
+  public boolean tryRenameEntry(
+      FileName name, DirectoryHandle target, FileName targetName, RenameMode mode)
+      throws IOException {
+    int targetOffset = name.bytes().length + 1;
+    try (NativeBuffer buffer =
+        NativeBuffer.allocate(targetOffset + targetName.bytes().length + 1)) {
+      buffer.bytes().put(0, name.bytes()).put(targetOffset, targetName.bytes());
+      long result =
+          Syscall.RENAMEAT2.invoke(
+              descriptor,
+              buffer.address(),
+              ((LinuxDirectoryHandle) target).descriptor,
+              buffer.address() + targetOffset,
+              mode == RenameMode.EXCHANGE ? RENAME_EXCHANGE : RENAME_NOREPLACE);
+      if (result == -EEXIST) {
+        throw new FileAlreadyExistsException(targetName.toString());
+      }
+      return result == 0;
+    }
+  }
+
+  /** mergerfs reports success for the fsync of a directory without passing it on. */
+  @Override
+  public void syncEntries() throws IOException {
+    super.syncEntries();
+    for (Path directory : MergerfsPool.listBranchDirectories(getDirectory())) {
+      DirectorySync.syncDirectory(directory);
+    }
   }
 
   @Override

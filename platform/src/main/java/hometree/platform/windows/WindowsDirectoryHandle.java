@@ -110,13 +110,23 @@ final class WindowsDirectoryHandle extends PathDirectoryHandle {
   @Override
   public void renameEntry(FileName name, DirectoryHandle target, FileName targetName)
       throws IOException {
-    addName(name, RENAME_INFORMATION, (WindowsDirectoryHandle) target, targetName);
+    addName(name, RENAME_INFORMATION, target, targetName, /* replaces= */ true);
+  }
+
+  @Override
+  public boolean tryRenameEntry(
+      FileName name, DirectoryHandle target, FileName targetName, RenameMode mode)
+      throws IOException {
+    if (mode == RenameMode.NO_REPLACE) {
+      addName(name, RENAME_INFORMATION, target, targetName, /* replaces= */ false);
+    }
+    return mode == RenameMode.NO_REPLACE;
   }
 
   @Override
   public void linkFile(FileName name, DirectoryHandle target, FileName targetName)
       throws IOException {
-    addName(name, LINK_INFORMATION, (WindowsDirectoryHandle) target, targetName);
+    addName(name, LINK_INFORMATION, target, targetName, /* replaces= */ false);
   }
 
   @Override
@@ -145,15 +155,19 @@ final class WindowsDirectoryHandle extends PathDirectoryHandle {
   }
 
   private void addName(
-      FileName name, int informationClass, WindowsDirectoryHandle target, FileName targetName)
+      FileName name,
+      int informationClass,
+      DirectoryHandle target,
+      FileName targetName,
+      boolean replaces)
       throws IOException {
     char[] characters = toLocalName(targetName).toCharArray();
     boolean isRename = informationClass == RENAME_INFORMATION;
     try (Arena arena = Arena.ofConfined()) {
       // FILE_RENAME_INFORMATION and FILE_LINK_INFORMATION have one layout.
       MemorySegment information = arena.allocate(24 + 2L * characters.length, Long.BYTES);
-      information.set(JAVA_BYTE, 0, (byte) (isRename ? 1 : 0));
-      information.set(JAVA_LONG, 8, target.handle.value());
+      information.set(JAVA_BYTE, 0, (byte) (replaces ? 1 : 0));
+      information.set(JAVA_LONG, 8, ((WindowsDirectoryHandle) target).handle.value());
       information.set(JAVA_INT, 16, 2 * characters.length);
       MemorySegment.copy(characters, 0, information, JAVA_CHAR, 20, characters.length);
       setInformation(name, isRename ? DELETE : WRITE_ATTRIBUTES, informationClass, information);
