@@ -9,7 +9,6 @@ Cause (inferred from the code): createDirectoryChoice in welcome.js sends the di
 VolumeRegistrar.isTransferable takes an equal name for the intent to move the volume, also from a connected host.
 --control leaves .hometree out of the copy. Needs chromium, chromedriver and certutil.
 """
-# Expected failure: expected the desktop's Archive/contract.txt and new.txt
 
 import contextlib
 import shutil

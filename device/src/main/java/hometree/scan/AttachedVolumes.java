@@ -111,7 +111,7 @@ final class AttachedVolumes implements VolumeManager {
   @Override
   public VolumeStatus addVolume(
       Path path,
-      String name,
+      @Nullable String name,
       boolean portable,
       IgnoreOptions options,
       List<VolumePath> excludedPaths) {
@@ -158,7 +158,7 @@ final class AttachedVolumes implements VolumeManager {
 
   private VolumeStatus attachVolume(
       Path path,
-      String name,
+      @Nullable String name,
       boolean portable,
       IgnoreOptions options,
       List<VolumePath> excludedPaths,
@@ -184,8 +184,14 @@ final class AttachedVolumes implements VolumeManager {
       synchronized (this) {
         requireSeparate(root);
         VolumeRegistrar registrar =
-            new VolumeRegistrar(replica, fileSystem, status, name, portable, isManaged);
-        Id known = registrar.findKnownVolume();
+            new VolumeRegistrar(
+                replica,
+                fileSystem,
+                status,
+                Objects.requireNonNullElse(name, Objects.toString(path.getFileName(), "")),
+                portable,
+                isManaged);
+        Id known = registrar.findKnownVolume(/* isNameChosen= */ name != null);
         Attachment attachment;
         if (known == null) {
           Id replaced = AttachmentRecords.findOriginalVolume(fileSystem, status);

@@ -55,11 +55,12 @@ public interface VolumeManager extends AutoCloseable {
    * Attaches the directory at {@code path} and starts scanning it in the background. A directory
    * that the household already knows as a volume is adopted, with its file IDs.
    *
+   * @param name null for that of the directory; a copy then takes no volume from another device
    * @param excludedPaths directories below {@code path} that no scan will have shared
    */
   VolumeStatus addVolume(
       Path path,
-      String name,
+      @Nullable String name,
       boolean portable,
       IgnoreOptions options,
       List<VolumePath> excludedPaths);

@@ -124,7 +124,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
             fileSystem,
             isRecovering,
             bundles,
-            () -> baselines.find(attachment.volume()) != null);
+            () -> baselines.find(attachment.volume()));
     InodeLog inodeLog = new InodeLog(fileSystem, baselines, guard::isPortable);
     EditBatch batch =
         new EditBatch(replica, environment, baselines, guard, inodeLog, identities.getDisks());

@@ -225,6 +225,11 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public boolean isMarkerFromOtherDisk(FileStatus rootStatus) throws IOException {
+    return disk.isMarkerFromOtherDisk(rootStatus);
+  }
+
+  @Override
   public boolean isMarkerDirectoryCreatedAfter(long epochMillis) throws IOException {
     return disk.isMarkerDirectoryCreatedAfter(epochMillis);
   }

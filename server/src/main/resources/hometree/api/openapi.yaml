@@ -748,10 +748,10 @@ paths:
           application/json:
             schema:
               type: object
-              required: [path, name]
+              required: [path]
               properties:
                 path: { type: string, description: An absolute path on this device }
-                name: { type: string }
+                name: { type: string, description: "Required with `managed`. Under a known volume's name, a copy of it replaces its disk. Without a name, the volume gets that of the directory, and a copy of another device's fixed volume is a new one" }
                 portable: { type: boolean, default: false }
                 managed: { type: boolean, default: false, description: "The directory is empty and takes uploads and backups. Such a volume includes every class of files" }
                 include_clutter: { type: boolean, default: false, description: "Index caches, trash, temporary files and snapshots" }

@@ -207,6 +207,14 @@ public interface VolumeFileSystem {
     return false;
   }
 
+  /**
+   * Returns whether the marker was evidently written to another disk. If {@code rootStatus} has a
+   * unique identity, the caller must have found that it differs from that in the marker.
+   */
+  default boolean isMarkerFromOtherDisk(FileStatus rootStatus) throws IOException {
+    return false;
+  }
+
   /** Returns whether the marker's directory is known to be newer than {@code epochMillis}. */
   default boolean isMarkerDirectoryCreatedAfter(long epochMillis) throws IOException {
     return false;

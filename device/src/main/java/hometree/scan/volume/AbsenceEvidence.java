@@ -22,7 +22,7 @@ public record AbsenceEvidence(
       return "one of the pool's disks may be absent or damaged; check them";
     }
     return isOnUnconfirmedDisk
-        ? "this disk has no marker and may be an old copy; mount the current disk"
+        ? "this disk may be an old or incomplete copy; complete it or mount the current disk"
         : null;
   }
 }

@@ -3,6 +3,7 @@ package hometree.scan.volume;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
+import hometree.scan.disk.FileUris;
 import hometree.scan.status.IgnoreOptions;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
@@ -51,7 +52,7 @@ public record Attachment(Id volume, Path root, IgnoreOptions options) {
     ByteWriter value =
         new ByteWriter()
             .writeId(volume)
-            .writeString(root.toUri().toString())
+            .writeString(FileUris.encodePath(root))
             .writeByte(
                 (options.includesClutter() ? 0 : IGNORES_CLUTTER)
                     | (options.includesClutter() == options.includesCredentials()

@@ -41,6 +41,8 @@ public final class DriveLocator {
           && (root.identity() == marker.position().rootIdentity()
               || !root.hasChangeTime()
               || isLastScannedRoot(replica, volume, fileSystem, root))
+          // Any FAT root may have the drive's identity.
+          && (root.hasUniqueIdentity() || !marker.isCopied(fileSystem, root))
           && marker.position().compareTo(latest) >= 0;
     } catch (IOException e) {
       return false;

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * @param restriction the result of {@link AttachmentRecords#findRestriction} on {@code writer}
  * @param generations by device, the last generation that it wrote to this disk or to the one that
  *     this was copied from; empty if unknown
+ * @param isUnconfirmed whether the disk is one of the writer's {@link UnconfirmedDisks}
  */
 record Marker(
     Id volume,
@@ -39,7 +40,8 @@ record Marker(
     Id lastChange,
     List<String> segments,
     Id restriction,
-    Map<DeviceId, Long> generations) {
+    Map<DeviceId, Long> generations,
+    boolean isUnconfirmed) {
   /** With more, the marker could exceed the 4 KiB that are read of it. */
   static final int MAX_GENERATIONS = 32;
 
@@ -47,7 +49,7 @@ record Marker(
   private static final String GENERATION_PREFIX = "generation.";
 
   Marker(Id volume, ScanPosition position, DeviceId writer) {
-    this(volume, position, writer, volume, List.of(), Id.NONE, Map.of());
+    this(volume, position, writer, volume, List.of(), Id.NONE, Map.of(), false);
   }
 
   /** Returns the marker on {@code fileSystem}, or null if it is absent or damaged. */
@@ -78,10 +80,17 @@ record Marker(
               .filter(DriveLog::isSegmentName)
               .toList(),
           parseOptionalId(fields, "restriction"),
-          generations);
+          generations,
+          fields.containsKey("unconfirmed"));
     } catch (HometreeException | IllegalArgumentException e) {
       return null;
     }
+  }
+
+  /** Returns whether this marker was evidently copied to {@code root} from another one. */
+  boolean isCopied(VolumeFileSystem fileSystem, FileStatus root) throws IOException {
+    return !(root.hasUniqueIdentity() && root.identity() == position.rootIdentity())
+        && fileSystem.isMarkerFromOtherDisk(root);
   }
 
   /**
@@ -144,6 +153,9 @@ record Marker(
     }
     if (!restriction.isNone()) {
       text += "restriction=" + restriction + "\n";
+    }
+    if (isUnconfirmed) {
+      text += "unconfirmed=true\n";
     }
     text +=
         generations.entrySet().stream()

@@ -14,9 +14,10 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The disks of one volume that only a sample of their files has recognised, and that may therefore
- * be old copies. Each is named by its top directory, and stays here, also across restarts, until a
- * full pass finds all of its entries or is accepted. Confined to the scanner's thread.
+ * The disks of one volume that only a sample of their files or a copied marker has recognised, and
+ * that may therefore be old or incomplete copies. Each is named by its top directory, and stays
+ * here, also across restarts, until a full pass finds all of its entries or is accepted. Confined
+ * to the scanner's thread.
  */
 public final class UnconfirmedDisks {
   private final KeyValueStore store;
@@ -38,6 +39,17 @@ public final class UnconfirmedDisks {
     Set<Id> updated = new TreeSet<>(getDisks());
     updated.add(topDirectory);
     saveDisks(updated);
+  }
+
+  /** Ends the doubt about the disk of {@code topDirectory}, which another host has confirmed. */
+  void removeDisk(Id topDirectory) {
+    Set<Id> updated = new TreeSet<>(getDisks());
+    updated.remove(topDirectory);
+    saveDisks(updated);
+  }
+
+  boolean containsDisk(Id topDirectory) {
+    return getDisks().contains(topDirectory);
   }
 
   /** Returns the top directory of the unconfirmed disk that holds {@code directory}, or null. */

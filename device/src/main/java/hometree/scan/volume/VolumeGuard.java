@@ -7,6 +7,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.replica.Replica;
+import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the disk at a volume's path is that volume, current, and this device's. */
@@ -38,7 +40,7 @@ public final class VolumeGuard {
   private final Attachment attachment;
   private final VolumeFileSystem fileSystem;
   private final BooleanSupplier isRecovering;
-  private final BooleanSupplier wasScanned;
+  private final Supplier<@Nullable Baseline> rootBaseline;
   private final DriveBundles bundles;
   private final ForeignScans foreignScans;
   private final VolumeWriter writer;
@@ -56,8 +58,8 @@ public final class VolumeGuard {
       VolumeFileSystem fileSystem,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
-      BooleanSupplier wasScanned) {
-    this.wasScanned = wasScanned;
+      Supplier<@Nullable Baseline> rootBaseline) {
+    this.rootBaseline = rootBaseline;
     this.replica = replica;
     this.attachment = attachment;
     this.fileSystem = fileSystem;
@@ -65,7 +67,9 @@ public final class VolumeGuard {
     this.bundles = bundles;
     mounts = new VolumeMounts(replica, attachment.volume(), fileSystem);
     foreignScans = new ForeignScans(replica, attachment.volume());
-    writer = new VolumeWriter(replica, attachment, fileSystem, bundles, foreignScans);
+    writer =
+        new VolumeWriter(
+            replica, attachment, fileSystem, bundles, foreignScans, mounts.getUnconfirmedDisks());
     gate = new WriterGate(replica, attachment, writer, () -> updateBundle(false));
   }
 
@@ -236,6 +240,9 @@ public final class VolumeGuard {
                     + " with the right copy, which drops what that copy lacks")
                 .formatted(attachment.root(), remedy));
       }
+      if (!writer.isKnownMarker(marker) || !mounts.isRecognised(VolumePath.ROOT, root)) {
+        updateConfirmation(marker, root);
+      }
       return isOutdated || isForked
           ? writer.replaceRestoredMarker(marker, isOutdated ? latest : marker.position())
           : marker;
@@ -246,6 +253,55 @@ public final class VolumeGuard {
               .formatted(attachment.root(), remedy));
     }
     return null;
+  }
+
+  /** A program may copy the marker before the files, or without some of them. */
+  private void updateConfirmation(Marker marker, FileStatus root) {
+    Baseline scanned = rootBaseline.get();
+    boolean isScannedRoot =
+        scanned != null && scanned.identity() == root.identity() && root.hasUniqueIdentity();
+    boolean isCopied = isCopied(marker, root);
+    if (marker.isUnconfirmed() || (isCopied && !isScannedRoot)) {
+      mounts.getUnconfirmedDisks().addDisk(attachment.volume());
+    } else if (!isCopied && !marker.writer().equals(replica.getDeviceId())) {
+      mounts.getUnconfirmedDisks().removeDisk(attachment.volume());
+    }
+  }
+
+  private boolean isCopied(Marker marker, FileStatus root) {
+    try {
+      return marker.isCopied(fileSystem, root);
+    } catch (IOException e) {
+      throw createReadFailure(e);
+    }
+  }
+
+  /**
+   * Returns whether a copy of another volume has replaced this one's marker with {@code foreign},
+   * on a root without an identity. Each of the tag, the mount and the sample may fit another disk,
+   * and the copy may have removed the tag or the files, so two of them must agree.
+   */
+  private boolean isOverwrittenDisk(ReplicaSnapshot snapshot, FileStatus root, Marker foreign)
+      throws IOException {
+    List<String> tags = fileSystem.listMarkerTags();
+    boolean hasTag = tags.contains(attachment.volume().toString());
+    boolean isMounted = mounts.isRecognised(VolumePath.ROOT, root);
+    if (!(tags.equals(List.of(attachment.volume().toString())) || isCopied(foreign, root))
+        || !(hasTag || isMounted)) {
+      return false;
+    }
+    if (hasTag && isMounted) {
+      return true;
+    }
+    if (!RecordedFiles.matchesDisk(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT)
+        || !isStillMounted(root)) {
+      return false;
+    }
+    if (!isMounted) {
+      // The scan position was lost with the marker.
+      mounts.getUnconfirmedDisks().addDisk(attachment.volume());
+    }
+    return true;
   }
 
   /** Without a root identity, a disk with the tags of two volumes may be either of them. */
@@ -326,10 +382,13 @@ public final class VolumeGuard {
     if (isSameRoot && foreignMarker != null && isOtherLocalVolume(snapshot, foreignMarker, root)) {
       return false;
     }
-    if (latest.generation() > 0 ? !isSameRoot : isSameRoot) {
-      return isSameRoot;
-    }
     try {
+      if (latest.generation() > 0 && foreignMarker != null && !root.hasUniqueIdentity()) {
+        return isOverwrittenDisk(snapshot, root, foreignMarker);
+      }
+      if (latest.generation() > 0 ? !isSameRoot : isSameRoot) {
+        return isSameRoot;
+      }
       if (isSameRoot || mounts.isRecognised(VolumePath.ROOT, root)) {
         boolean lacksEntries =
             lacksAllKnownEntries(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT);
@@ -364,7 +423,7 @@ public final class VolumeGuard {
       ReplicaSnapshot snapshot, ScanPosition latest, FileStatus root) throws IOException {
     return (root.identity() == latest.rootIdentity()
             || (!root.hasUniqueIdentity() && !fileSystem.canReplaceMarker()))
-        && !(wasScanned.getAsBoolean()
+        && !(rootBaseline.get() != null
             && RecordedFiles.hasUnrecordedEntry(snapshot, attachment.volume(), fileSystem));
   }
 

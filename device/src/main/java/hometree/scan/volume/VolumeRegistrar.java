@@ -83,8 +83,11 @@ public final class VolumeRegistrar {
   /**
    * Returns the volume to adopt, or null for a new one. A marked directory under another name is a
    * new volume if it is a copy, such as a backup, of a fixed disk that an active device has.
+   *
+   * @param isNameChosen false if no person has chosen the name, so that an equal one shows no
+   *     intent to replace another device's disk with a copy
    */
-  public @Nullable Id findKnownVolume() throws IOException {
+  public @Nullable Id findKnownVolume(boolean isNameChosen) throws IOException {
     Map<Id, Volume> volumes = listActiveVolumes(household);
     Marker marker = Marker.readFrom(fileSystem);
     // A backup program may have replaced this directory's marker with that of its source.
@@ -97,16 +100,25 @@ public final class VolumeRegistrar {
     if (marker != null) {
       requireSynced(marker);
       Volume marked = volumes.get(marker.volume());
-      if (marked != null && (isTransferable(marked) || isOwnRoot(marker.volume(), marked))) {
+      boolean isRequested =
+          marked != null
+              && isSameName(marked.name(), requested.name())
+              && (isNameChosen
+                  || !marker.isCopied(fileSystem, root)
+                  || (!marked.portable() && hasOrHadThisDevicesName(marked.host())));
+      if (marked != null
+          && (isTransferable(marked, isRequested) || isOwnRoot(marker.volume(), marked))) {
         requireCurrentOrSameName(marker, marked);
-        requireOriginalOrSameName(marked);
+        requireOriginalOrSameName(marked, isRequested);
         return marker.volume();
       }
     }
     for (Map.Entry<Id, Volume> volume : volumes.entrySet()) {
       ScanPosition position = ScanPosition.findLatest(snapshot, volume.getKey());
       if (position.generation() == 0
-          && ((isSameRoot(position) && isTransferable(volume.getValue()))
+          && ((isSameRoot(position)
+                  && isTransferable(
+                      volume.getValue(), isSameName(volume.getValue().name(), requested.name())))
               || isOwnRoot(volume.getKey(), volume.getValue())
               || isSameUnmarkedDisk(volume.getKey(), volume.getValue()))) {
         return volume.getKey();
@@ -209,9 +221,9 @@ public final class VolumeRegistrar {
   }
 
   /** Returns whether the request may take {@code volume} from its host. */
-  private boolean isTransferable(Volume volume) {
+  private boolean isTransferable(Volume volume, boolean isRequestedByName) {
     return volume.portable()
-        || isSameName(volume.name(), requested.name())
+        || isRequestedByName
         || household.retiredDevices().contains(volume.host());
   }
 
@@ -270,8 +282,8 @@ public final class VolumeRegistrar {
    * A backup would otherwise rename a portable volume, and make its drive an old copy. Only the
    * name shows the intent: a block-level clone equals the drive.
    */
-  private void requireOriginalOrSameName(Volume volume) {
-    if (volume.portable() && !isSameName(volume.name(), requested.name())) {
+  private void requireOriginalOrSameName(Volume volume, boolean isRequestedByName) {
+    if (volume.portable() && !isRequestedByName) {
       throw new HometreeException(
           ALREADY_EXISTS,
           ("the directory holds portable volume \"%s\" or a copy of it; add it under that name, or"

@@ -50,6 +50,7 @@ public final class VolumeWriter {
   private final VolumeFileSystem fileSystem;
   private final DriveWriteFailures writeFailures;
   private final ForeignScans foreignScans;
+  private final UnconfirmedDisks unconfirmedDisks;
   private volatile @Nullable LastCommit lastCommit;
   private boolean hasSeenAllMountPoints;
 
@@ -67,7 +68,9 @@ public final class VolumeWriter {
       Attachment attachment,
       VolumeFileSystem fileSystem,
       DriveBundles bundles,
-      ForeignScans foreignScans) {
+      ForeignScans foreignScans,
+      UnconfirmedDisks unconfirmedDisks) {
+    this.unconfirmedDisks = unconfirmedDisks;
     this.replica = replica;
     this.fileSystem = fileSystem;
     volume = attachment.volume();
@@ -218,7 +221,12 @@ public final class VolumeWriter {
     }
   }
 
-  /** Takes note of the disk's marker, and adds a new restriction to this device's own. */
+  /** Returns whether {@code observed} is the marker as it was last read or written. */
+  boolean isKnownMarker(Marker observed) {
+    return observed.equals(marker);
+  }
+
+  /** Takes note of the disk's marker, and adds a new restriction or confirmation to an own one. */
   void observeMarker(@Nullable Marker observed) {
     Marker previous = marker;
     marker = observed != null && observed.volume().equals(volume) ? observed : null;
@@ -405,7 +413,14 @@ public final class VolumeWriter {
       Map<DeviceId, Long> generations) {
     Id restriction = new AttachmentRecords(replica).findRestriction(volume);
     return new Marker(
-        volume, position, replica.getDeviceId(), lastChange, segments, restriction, generations);
+        volume,
+        position,
+        replica.getDeviceId(),
+        lastChange,
+        segments,
+        restriction,
+        generations,
+        unconfirmedDisks.containsDisk(volume));
   }
 
   /** Returns generations that cover {@code previous}, every known position and {@code own}. */

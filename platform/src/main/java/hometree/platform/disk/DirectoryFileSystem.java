@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
   private static final String INODE_KEY = "directory_inode=";
   private static final String IDENTITY_KEY = "file_identity=";
   private static final String BIRTH_TIME_KEY = "directory_birth_millis=";
+  private static final String SERIAL_KEY = "fat_serial=";
 
   /** Precedes {@link #INODE_KEY} if the driver may invent inode numbers. */
   private static final String UNSTABLE_PREFIX = "unstable_";
@@ -152,6 +154,38 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public final boolean isMarkerFromOtherDisk(FileStatus rootStatus) throws IOException {
+    byte[] content = readMarker();
+    if (content == null) {
+      return false;
+    }
+    String text = new String(content, StandardCharsets.ISO_8859_1);
+    String serialLine = formatSerialLine(rootStatus);
+    if (!serialLine.isEmpty()) {
+      // No driver of FAT reports stable inode numbers.
+      return text.contains(SERIAL_KEY)
+          ? !text.contains(serialLine)
+          : text.contains("\n" + INODE_KEY) || text.contains(IDENTITY_KEY);
+    }
+    if (!rootStatus.hasUniqueIdentity()) {
+      return isCopiedMarker(markerDirectory, content) && !isMarkerOnSameDisk(rootStatus);
+    }
+    // Without birth times, the writer knew this disk only by the inode number.
+    String inodeLine = formatInodeLine(markerDirectory);
+    return !isMarkerOnSameDisk(rootStatus)
+        && (text.contains(IDENTITY_KEY) || inodeLine.isEmpty() || !text.contains(inodeLine));
+  }
+
+  /** Returns the serial of the FAT or exFAT disk with the root, as Windows shows it, or 0. */
+  protected abstract int readFatSerial(FileStatus status) throws IOException;
+
+  /** Returns the marker's line with the serial of the disk with {@code status}, or "". */
+  private String formatSerialLine(@Nullable FileStatus status) throws IOException {
+    int serial = status == null || status.hasChangeTime() ? 0 : readFatSerial(status);
+    return serial == 0 ? "" : SERIAL_KEY + HexFormat.of().toHexDigits(serial) + "\n";
+  }
+
+  @Override
   public final boolean isMarkerDirectoryCreatedAfter(long epochMillis) throws IOException {
     return readDirectoryBirthMillis() > epochMillis;
   }
@@ -232,14 +266,14 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
     FileStatus directory = readStatus(VolumePath.parse(MARKER_DIRECTORY));
     String inodeText = formatInodeLine(markerDirectory);
     boolean isStable = inodeText.isEmpty() || (directory != null && directory.hasChangeTime());
-    String inodeLine = (isStable ? "" : UNSTABLE_PREFIX) + inodeText;
+    String diskLines = (isStable ? "" : UNSTABLE_PREFIX) + inodeText + formatSerialLine(directory);
     MarkerDirectories.replaceFile(
         markerFile,
         markerDirectory.resolve(TEMPORARY_NAME),
         output -> {
           output.write(content);
           output.write(
-              (inodeLine + formatIdentityLine(TEMPORARY_NAME) + formatBirthTimeLine())
+              (diskLines + formatIdentityLine(TEMPORARY_NAME) + formatBirthTimeLine())
                   .getBytes(StandardCharsets.US_ASCII));
         });
     // mergerfs ignores the fsync of a directory. That of the renamed file commits the rename too.

@@ -1,6 +1,7 @@
 package hometree.platform.disk;
 
 import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileUris;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.nio.file.Path;
@@ -12,9 +13,6 @@ import java.util.List;
 public final class NativePaths {
   private static final HexFormat PERCENT_ENCODING = HexFormat.of().withPrefix("%");
 
-  private static final String FILE_SCHEME = "file://";
-  private static final String NON_DIRECTORY = "/dev/null";
-
   private NativePaths() {}
 
   static Path resolve(Path directory, FileName name) {
@@ -22,7 +20,7 @@ public final class NativePaths {
     if (isAscii(text)) {
       return directory.resolve(text);
     }
-    String parent = encodeUri(directory);
+    String parent = FileUris.encodePath(directory);
     String separator = parent.endsWith("/") ? "" : "/";
     return Path.of(URI.create(parent + separator + PERCENT_ENCODING.formatHex(name.bytes())));
   }
@@ -50,7 +48,7 @@ public final class NativePaths {
 
   /** Returns the absolute path as the operating system sees it, without a trailing separator. */
   public static byte[] getBytes(Path path) {
-    String encoded = URI.create(encodeUri(path)).getRawPath();
+    String encoded = URI.create(FileUris.encodePath(path)).getRawPath();
     int end = encoded.length() - (encoded.length() > 1 && encoded.endsWith("/") ? 1 : 0);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     int index = 0;
@@ -63,20 +61,6 @@ public final class NativePaths {
       index += isEscape ? 3 : 1;
     }
     return bytes.toByteArray();
-  }
-
-  /**
-   * {@link Path#toUri} reads the status of its path, which blocks on a mount that does not answer.
-   * Below {@link #NON_DIRECTORY}, that lookup fails at once.
-   */
-  private static String encodeUri(Path path) {
-    Path absolute = path.toAbsolutePath();
-    if (absolute.getNameCount() == 0) {
-      return FILE_SCHEME + "/";
-    }
-    Path unreachable = Path.of(NON_DIRECTORY).resolve(absolute.subpath(0, absolute.getNameCount()));
-    return FILE_SCHEME
-        + unreachable.toUri().toASCIIString().substring((FILE_SCHEME + NON_DIRECTORY).length());
   }
 
   private static boolean isAscii(String text) {

@@ -136,6 +136,14 @@ public abstract class UnixFileSystem extends DirectoryFileSystem {
         : UdevDatabase.readSerial(mount.blockDevice());
   }
 
+  @Override
+  protected final int readFatSerial(FileStatus status) throws IOException {
+    VolumeMount mount = listMounts().get(VolumePath.ROOT);
+    return mount == null || mount.blockDevice().isEmpty()
+        ? 0
+        : FatSerials.readSerial(mount.blockDevice());
+  }
+
   public MountTable readMountTable() {
     return MountTable.readCurrent();
   }

@@ -128,6 +128,11 @@ public final class WindowsFileSystem extends DirectoryFileSystem {
     return roots;
   }
 
+  @Override
+  protected int readFatSerial(FileStatus status) {
+    return listMounts().isEmpty() ? (int) status.mountId() : 0;
+  }
+
   private int readDriveType() {
     try (Arena arena = Arena.ofConfined()) {
       long drive = Win32.allocateString(arena, String.valueOf(root.getRoot()));

@@ -145,12 +145,12 @@ public final class VolumeEndpoints implements Endpoints {
         .awaitReadable(
             exchange.findHeader(SessionGate.HEADER),
             exchange.getQuery().getBoolean(Query.ALLOW_STALE));
-    String name = body.requireString("name");
+    String name = body.hasMember("name") ? body.requireString("name") : null;
     boolean portable = body.getBoolean("portable", false);
     List<VolumePath> excludedPaths = parseExcludedPaths(body);
     VolumeStatus volume =
         body.getBoolean("managed", false)
-            ? volumes.addManagedVolume(path, name, portable)
+            ? volumes.addManagedVolume(path, body.requireString("name"), portable)
             : volumes.addVolume(
                 path,
                 name,

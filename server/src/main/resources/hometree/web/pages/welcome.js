@@ -144,7 +144,8 @@ function createDirectoryChoice({ name, path }, volumes) {
     element: createBox("shared-directory", createCheckboxField(name, checkbox), chooser),
     checkbox,
     async apply() {
-      await sendJson("POST", "volumes", {}, { path, name, exclude: listExcludedPaths() });
+      // With a name, a copy of another computer's directory would take that computer's volume.
+      await sendJson("POST", "volumes", {}, { path, exclude: listExcludedPaths() });
       chooser.inert = true;
     },
   };
