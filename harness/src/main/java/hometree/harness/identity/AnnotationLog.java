@@ -136,6 +136,7 @@ final class AnnotationLog {
   void updateCarriers(DeviceState state) {
     for (AnnotationWrite write : writes) {
       write.carriers.removeIf(LogicalEntry::isListed);
+      write.idsOfSubstitutes.clear();
       boolean isHidden = state.listAllEntries().stream().noneMatch(write::isSourceOn);
       for (ListedEntry listed : state.liveEntries()) {
         LogicalEntry entry = model.findEntry(listed.metadata());
@@ -145,6 +146,9 @@ final class AnnotationLog {
             && model.families.areRelated(entry, write.target)) {
           write.carriers.add(entry);
           write.hashedCarriers.add(entry);
+          if (!write.target.isListed()) {
+            write.idsOfSubstitutes.put(entry, listed.id());
+          }
         }
       }
     }

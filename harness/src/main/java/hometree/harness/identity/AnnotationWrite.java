@@ -3,9 +3,11 @@ package hometree.harness.identity;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,6 +33,11 @@ final class AnnotationWrite {
 
   /** The carriers that showed it at the end of a round, so that their owner has hashed them. */
   final Set<LogicalEntry> hashedCarriers = new HashSet<>();
+
+  /**
+   * The ID of each carrier that showed it at the end of a round while the target was not listed.
+   */
+  final Map<LogicalEntry, String> idsOfSubstitutes = new HashMap<>();
 
   /** What outlasted the finished rounds between the edited listing and the edit. */
   final Set<Evidence> listingEvidence = EnumSet.allOf(Evidence.class);

@@ -2,6 +2,7 @@ package hometree.harness.identity;
 
 import hometree.harness.identity.DeviceState.Leaf;
 import hometree.harness.identity.DeviceState.ListedEntry;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A3: an annotation follows its file or directory, and never lands on an unrelated one.
@@ -32,7 +33,7 @@ record AnnotationsFollowEntries(FileModel model, AnnotationLog log) implements I
     for (AnnotationWrite write : log.getWrites()) {
       for (LogicalEntry carrier : write.carriers) {
         if (write.isRequiredOn(device) && carrier.isListed() && isTraceable(write, carrier)) {
-          ListedEntry listed = state.findLiveEntry(carrier.getPath());
+          ListedEntry listed = findExpectedEntry(write, carrier, state);
           require(
               listed != null && listed.hasValue(write.field, write.value),
               () ->
@@ -41,6 +42,19 @@ record AnnotationsFollowEntries(FileModel model, AnnotationLog log) implements I
         }
       }
     }
+  }
+
+  /**
+   * Returns the entry that must show {@code write} for {@code carrier}. That is the write's target
+   * if it has returned, as from the trash, and has taken its ID back from the carrier.
+   */
+  private static @Nullable ListedEntry findExpectedEntry(
+      AnnotationWrite write, LogicalEntry carrier, DeviceState state) {
+    ListedEntry target =
+        write.target.isListed() ? state.findLiveEntry(write.target.getPath()) : null;
+    return target != null && target.id().equals(write.idsOfSubstitutes.get(carrier))
+        ? target
+        : state.findLiveEntry(carrier.getPath());
   }
 
   boolean isTraceable(AnnotationWrite write, LogicalEntry carrier) {

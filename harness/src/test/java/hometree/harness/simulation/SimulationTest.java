@@ -147,6 +147,14 @@ class SimulationTest {
         .doesNotThrowAnyException();
   }
 
+  /**
+   * A rotated file returns from the trash: see journal/bugs/oracle-keeps-link-on-reused-name.md.
+   */
+  @Test
+  void annotationsReturnToAFileThatWasTakenForSaved() {
+    assertThatCode(() -> Scenario.FILES.runSeed(61002506, PROMISES)).doesNotThrowAnyException();
+  }
+
   /** These fail on commit 54846531: see journal/rare-identity-failures.md. */
   @ParameterizedTest
   @CsvSource({"FILES, 156201071", "DISKS, 500167", "DISKS, 170002508"})
