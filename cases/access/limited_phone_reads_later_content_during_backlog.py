@@ -8,8 +8,6 @@ record only if the file shares its annotations; otherwise it checks the grant ag
 --control omits the backlog.
 """
 
-# Expected failure: content that was never in its folders
-
 from core_support import create_volume, link_files, start_proxied_household, write_random_notes
 from disk_support import IS_CONTROL, run_case
 from household import wait_for_convergence, wait_until

@@ -9,8 +9,6 @@ Grant.UNLIMITED. `lan revoke` and `lan status` treat the name as the same phone 
 --control pairs again with the NAS.
 """
 
-# Expected failure: lifted its limits
-
 import json
 
 from disk_support import IS_CONTROL, run_case, start_household, write_file

@@ -6,6 +6,8 @@
 
 **Cause.** An owner serves its newest version, which can overtake the records. `Exchange.createReadAuthorizer` waits for the record of that version only if the file shares its annotations. Otherwise it checks the grant against the state before the move. Archives and thumbnails use the same check.
 
-**Fix:** open.
+**Fix.** For a limited phone, every version that is newer than the listed one waits for its record, and the grant is checked against that state.
 
-**Test.** `cases/access/limited_phone_reads_later_content_during_backlog.py` is an expected failure.
+**Cost.** While the member has a backlog from the owner, a limited phone gets `replica_behind` for a file that has changed meanwhile.
+
+**Test.** `cases/access/limited_phone_reads_later_content_during_backlog.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `LanAccess.pairClient` looks for the name only among this device's clients, and starts a new one from `Grant.UNLIMITED`. By reading, new limits given on another member do not narrow the first pairing either.
 
-**Fix:** open.
+**Fix.** A new pairing starts from the grant of the latest pairing of that name with any member, also a retired one, unless it was revoked. New limits still apply only to the pairing with the member that gives them.
 
-**Test.** `cases/access/pairing_with_another_member_lifts_limits.py` is an expected failure.
+**Test.** `cases/access/pairing_with_another_member_lifts_limits.py`.

@@ -7,7 +7,6 @@ import hometree.node.SessionGate;
 import hometree.runtime.BytePool.Reservation;
 import hometree.tree.PageRequest;
 import hometree.tree.TreeReader;
-import hometree.tree.identity.Component;
 import hometree.tree.service.Tree;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -112,10 +111,8 @@ public final class Exchange implements AutoCloseable {
   public ReadAuthorizer createReadAuthorizer(Node node) {
     return (file, contentVersion) -> {
       if (grant.isScoped() && !contentVersion.equals(file.contentVersion())) {
-        // An inherited grant depends on the version's record, which its bytes can overtake.
-        if (Component.of(node.getReplica().getSnapshot(), file.recordId()).getMemberCount() > 1) {
-          node.getSessionGate().awaitRevision(contentVersion);
-        }
+        // The bytes can overtake the records that have moved the file out of the folders.
+        node.getSessionGate().awaitRevision(contentVersion);
         openTree(node.getTree()).resolveId(file.id());
       }
     };

@@ -213,7 +213,7 @@ public final class LanAccess implements AutoCloseable {
    * Returns the client called {@code typedName}, which is created unless it is already paired. A
    * change of its grant aborts the responses that it is receiving.
    *
-   * @param updateGrant receives the current grant, which for a new client is unlimited
+   * @param updateGrant receives the grant that any member has for that name, or an unlimited one
    */
   synchronized PairedClient pairClient(String typedName, UnaryOperator<Grant> updateGrant) {
     applyRecords();
@@ -243,9 +243,8 @@ public final class LanAccess implements AutoCloseable {
           LanSettings.MAX_CLIENTS + " clients are paired: revoke one first");
     }
     String now = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
-    PairedClient client =
-        new PairedClient(
-            name, Credential.generateSecret(), updateGrant.apply(Grant.UNLIMITED), now);
+    Grant grant = updateGrant.apply(visitors.findLatestGrant(name).orElse(Grant.UNLIMITED));
+    PairedClient client = new PairedClient(name, Credential.generateSecret(), grant, now);
     saveSettings(
         settings.withClients(Stream.concat(settings.clients().stream(), Stream.of(client))));
     tryPublishListener();

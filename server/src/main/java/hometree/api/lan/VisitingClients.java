@@ -10,7 +10,9 @@ import hometree.http.Route;
 import hometree.index.Household;
 import hometree.model.DeviceId;
 import hometree.node.Node;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -85,6 +87,17 @@ final class VisitingClients implements Visitors {
     return members.listClients().stream()
         .filter(client -> !client.device().equals(self) && findPairingListener(client) != null)
         .toList();
+  }
+
+  /**
+   * Returns the grant of the latest pairing called {@code name} that has not been revoked. Its
+   * member may be retired, or may have lost the pairing in a restore.
+   */
+  Optional<Grant> findLatestGrant(String name) {
+    return members.listClients().stream()
+        .filter(client -> client.name().equalsIgnoreCase(name) && !isRevoked(client))
+        .max(Comparator.comparing(Client::pairedAt))
+        .map(this::getGrant);
   }
 
   private Grant getGrant(Client client) {
