@@ -8,8 +8,6 @@ every client.
 --control sends the request to another member.
 """
 
-# Expected failure: the names of withheld files
-
 from disk_support import IS_CONTROL, run_case, start_household, write_file
 from household import wait_for_convergence
 from phone_support import enable_lan_listener, send_lan_request

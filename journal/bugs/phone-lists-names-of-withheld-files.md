@@ -6,6 +6,6 @@
 
 **Cause.** The route needs no owner role, and `VolumeEndpoints` writes `ignored_paths`, `ignored` and `ignore_rules` for every client.
 
-**Fix:** open.
+**Fix.** Only the owner gets those names, the patterns and the warnings about them, from `volumes`, a rescan and `status`. A phone gets the counts.
 
-**Test.** `cases/access/phone_lists_names_of_withheld_files.py` is an expected failure.
+**Test.** `cases/access/phone_lists_names_of_withheld_files.py`.

@@ -59,6 +59,29 @@ public record VolumeStatus(
   /** The entries with one reason, and the first {@link #MAX_LISTED_PATHS} of their paths. */
   public record IgnoredEntries(IgnoreReason reason, long count, List<String> paths) {}
 
+  /** Returns this status without the names and patterns of what is left out. */
+  public VolumeStatus omitWithheldNames() {
+    return new VolumeStatus(
+        id,
+        name,
+        path,
+        portable,
+        state,
+        message,
+        scannedEntryCount,
+        knownEntryCount,
+        pendingCaptureDateCount,
+        lastScanMillis,
+        fullyWatched,
+        problems,
+        List.of(),
+        options,
+        ignored.stream()
+            .map(entries -> new IgnoredEntries(entries.reason(), entries.count(), List.of()))
+            .toList(),
+        List.of());
+  }
+
   public long countIgnored() {
     return ignored.stream().mapToLong(IgnoredEntries::count).sum();
   }

@@ -42,12 +42,13 @@ public final class StatusEndpoints implements Endpoints {
       json.writeBooleanField("scoped", grant.isScoped());
       // Recovery may bring the revocation of a paired client.
       if (!grant.isScoped() && !(exchange.isSecure() && isRecovering)) {
-        writeHouseholdStatus(json, status);
+        writeHouseholdStatus(json, status, grant);
       }
     });
   }
 
-  private void writeHouseholdStatus(JsonGenerator json, NodeStatus status) throws IOException {
+  private void writeHouseholdStatus(JsonGenerator json, NodeStatus status, Grant grant)
+      throws IOException {
     SyncStatus sync = node.getSyncStatus();
     json.writeNumberField("file_count", status.fileCount());
     json.writeNumberField("pin_count", node.getPinManager().getPinCount());
@@ -72,7 +73,7 @@ public final class StatusEndpoints implements Endpoints {
     Json.writeObjects(
         json,
         "volumes",
-        node.getVolumeManager().listVolumes(),
+        VolumeEndpoints.restrictToGrant(node.getVolumeManager().listVolumes(), grant),
         (item, volume) -> VolumeEndpoints.writeLocalVolume(item, volume, status.name()));
     Json.writeObjects(
         json,

@@ -3,6 +3,7 @@ package hometree.api.endpoint;
 import com.fasterxml.jackson.core.JsonGenerator;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
+import hometree.http.Grant;
 import hometree.http.Json;
 import hometree.http.JsonObject;
 import hometree.http.Query;
@@ -68,6 +69,13 @@ public final class VolumeEndpoints implements Endpoints {
             .withRequiredRole(Route.Role.OWNER));
   }
 
+  /** Only the owner learns the names of what this device does not share. */
+  static List<VolumeStatus> restrictToGrant(List<VolumeStatus> volumes, Grant grant) {
+    return grant.equals(Grant.OWNER)
+        ? volumes
+        : volumes.stream().map(VolumeStatus::omitWithheldNames).toList();
+  }
+
   /** Writes a volume of this device, without its ignore rules. */
   static void writeLocalVolume(JsonGenerator json, VolumeStatus volume, String deviceName)
       throws IOException {
@@ -94,7 +102,7 @@ public final class VolumeEndpoints implements Endpoints {
   private void sendVolumes(Exchange exchange) throws IOException {
     Household household = node.getReplica().getSnapshot().getHousehold();
     Map<Id, Json.MemberWriter> writers = new LinkedHashMap<>();
-    for (VolumeStatus volume : volumes.listVolumes()) {
+    for (VolumeStatus volume : restrictToGrant(volumes.listVolumes(), exchange.getGrant())) {
       writers.put(volume.id(), json -> writeDetails(json, volume));
     }
     household
@@ -211,7 +219,9 @@ public final class VolumeEndpoints implements Endpoints {
         volume == null
             ? volumes.rescanAll()
             : List.of(requireScanned(volumes.rescanVolume(volume)));
-    exchange.sendJson(json -> Json.writeObjects(json, "volumes", scanned, this::writeDetails));
+    exchange.sendJson(json ->
+        Json.writeObjects(
+            json, "volumes", restrictToGrant(scanned, exchange.getGrant()), this::writeDetails));
   }
 
   private void acceptVolume(Exchange exchange) throws IOException {
