@@ -7,7 +7,6 @@ Linux, but on Windows and macOS the JVM takes it from the user's regional settin
 Cause: Sidecars formats a repetition count into a regular expression with "%d" in the default locale. That locale
 writes other digits, so its class initializer throws.
 """
-# Expected failure: no file is listed
 
 from core_support import IS_CONTROL, list_names, stop_process
 from household import run_case, start_household, wait_until

@@ -9,9 +9,6 @@ soon as MountCommand closes it, which is before that. A mount that is killed sav
 --control ends the mount with `fusermount3 -u`.
 """
 
-# Expected failure: went back to
-# Attempts: 3
-
 import os
 import shutil
 import subprocess

@@ -6,6 +6,6 @@
 
 **Cause.** `Sidecars` formats a repetition count into a regular expression with `%d` in the default locale, which writes other digits. Its class initializer then throws.
 
-**Fix:** open.
+**Fix.** `Main` sets the root locale for formatting, so no `%d` anywhere writes other digits.
 
 **Test.** `cases/rules/arabic_locale_stops_every_scan.py`.

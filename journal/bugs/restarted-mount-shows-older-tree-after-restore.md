@@ -6,6 +6,6 @@
 
 **Cause.** By reading: the session token is saved only after the command has returned, and `ShutdownSignal` lets the JVM halt before that. A running mount never saves its token, so a crash or power loss loses it too.
 
-**Fix:** open.
+**Fix.** The mount saves a changed token every second, and once more after a signal. A mount that is killed can lose its last second.
 
-**Test.** `cases/sync/restarted_mount_shows_older_tree_after_restore.py` is an expected failure.
+**Test.** `cases/sync/restarted_mount_shows_older_tree_after_restore.py`.

@@ -6,6 +6,7 @@ import hometree.cli.output.Logging;
 import hometree.mount.Mount;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.logging.Level;
 import picocli.CommandLine.Command;
@@ -36,9 +37,14 @@ final class MountCommand implements Callable<Integer> {
     try (ShutdownSignal shutdownSignal = new ShutdownSignal();
         Mount mount = context.getPlatform().mountTree(new ApiMountSource(client), mountPoint)) {
       context.getTerminal().printNotice("Mounted at " + mountPoint + ". Unmount it with Ctrl-C.");
-      while (mount.isMounted()) {
-        if (shutdownSignal.awaitSignal(UNMOUNT_POLL_INTERVAL)) {
-          break;
+      String savedToken = null;
+      for (boolean isSignalled = false; !isSignalled && mount.isMounted(); ) {
+        isSignalled = shutdownSignal.awaitSignal(UNMOUNT_POLL_INTERVAL);
+        // After a signal, the process ends before this command has returned.
+        String token = client.getSessionToken();
+        if (!Objects.equals(token, savedToken)) {
+          context.saveSession();
+          savedToken = token;
         }
       }
     }
