@@ -128,6 +128,25 @@ class SaveOrMoveTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "first")).containsExactly("a/data/first");
   }
 
+  @Test
+  void formerContentOfASavedFileJoinsNoAnnotatedCopy() throws Exception {
+    runAndScan("mkdir b; cp -p a/data/first b/copy");
+    addVolumes(laptop, "b");
+    addTag(laptop, "b/copy", "copy");
+
+    runAndScan("true", "sed -i s/1/new/ a/data/first");
+
+    assertThat(listTaggedPaths(laptop, "first")).containsExactly("a/data/first");
+    assertThat(listTaggedPaths(laptop, "copy")).containsExactly("b/copy");
+  }
+
+  @Test
+  void copyThatWasScannedJustBeforeASaveSharesNothing() throws Exception {
+    runAndScan("cp -p a/data/first a/data/copy", "sleep 0.05; sed -i s/1/new/ a/data/first");
+
+    assertThat(listTaggedPaths(laptop, "first")).containsExactly("a/data/first");
+  }
+
   @ParameterizedTest
   @CsvSource({"first, 600", "renamed, 5"})
   void moveThatAnotherVolumeScansLaterSharesAnnotations(String name, int delayMinutes)

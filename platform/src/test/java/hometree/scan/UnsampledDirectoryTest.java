@@ -64,6 +64,14 @@ class UnsampledDirectoryTest extends IdentityTestBase {
   }
 
   @Test
+  void directoryCreatedAfterTheRecordedDeletionIsOnlySuggested() throws Exception {
+    runAndScan("rm -r a/inbox b/old", "sleep 0.05; mkdir b/trip");
+
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+    assertThat(listSuggestedPaths(laptop)).containsExactly("b/trip");
+  }
+
+  @Test
   void directoryCreatedMuchLaterDoesNotMatch() throws Exception {
     runScript("rm -r a/inbox");
     scanAndHash(laptop);

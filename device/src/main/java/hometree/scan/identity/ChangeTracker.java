@@ -13,6 +13,8 @@ import hometree.scan.disk.VolumePath;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.ref.WeakReference;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -48,6 +50,16 @@ final class ChangeTracker {
 
   private int indexedRowCount;
   private @Nullable RenameIndex renames;
+
+  /** What a step of a round indexes in a map that later rounds reuse. */
+  enum ScratchIndex {
+    SOURCES_OF_SIZE,
+    CANDIDATES_BY_MTIME,
+    MEMBERS_BY_SIZE,
+    MEMBERS_BY_CONTENT
+  }
+
+  private final Map<ScratchIndex, HashMultimap> scratchMaps = new EnumMap<>(ScratchIndex.class);
 
   ChangeTracker(RecordTable table, VolumeRoles roles) {
     this.trackedTable = new WeakReference<>(table);
@@ -102,6 +114,14 @@ final class ChangeTracker {
     boolean includesAll = includesUnchanged || examinedRowCount == 0;
     examinedRowCount = snapshot.getRowCount();
     return includesAll ? memberRecords.clone() : RoaringBitmap.and(affected, memberRecords);
+  }
+
+  /** Empties and returns the map of {@code index}, which ends its previous use. */
+  HashMultimap takeScratchMap(ReplicaSnapshot snapshot, ScratchIndex index) {
+    HashMultimap map =
+        scratchMaps.computeIfAbsent(index, _ -> new HashMultimap(snapshot.getTable()));
+    map.clear();
+    return map;
   }
 
   /** Makes the next rename of a directory affect the member {@code record}. */

@@ -15,17 +15,14 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.Matches.Evidence;
 import hometree.tree.identity.Component;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Joins the deleted and the live files of one nonzero size. Each candidate matches only the sources
@@ -38,27 +35,20 @@ final class ContentMatcher {
   private final MatchContext context;
   private final long size;
   private final Matches matches;
-  private final Map<Long, List<Source>> sourcesByIdentity = new HashMap<>();
+  private final SizeSources sources;
 
-  /** By name, and by directory name and name. */
-  private final Map<List<FileName>, List<Source>> sourcesByNames = new HashMap<>();
+  /** The minutes, on this device's clock, in which a source with a digest was deleted. */
+  private final RoaringBitmap digestDeletionMinutes = new RoaringBitmap();
 
-  private final Map<String, List<Source>> sourcesByDigest = new HashMap<>();
-
-  /** The sources that were deleted too soon after a write to be hashed, by their mtime. */
-  private final Map<Long, List<Source>> unhashedSourcesByTime = new HashMap<>();
-
-  private final NavigableSet<Long> localDigestDeletionMillis = new TreeSet<>();
   private long earliestDigestDeletionMillis = Long.MAX_VALUE;
   private boolean isDigestPending;
 
-  ContentMatcher(MatchContext context, long size, List<Source> sources, Matches matches) {
+  ContentMatcher(MatchContext context, long size, SizeSources sources, Matches matches) {
     this.context = context;
     this.size = size;
     this.matches = matches;
-    sources.stream()
-        .sorted(Comparator.comparingLong(Source::deletionMillis).reversed())
-        .forEach(this::indexSource);
+    this.sources = sources;
+    sources.streamAll().filter(source -> source.digest() != null).forEach(this::addDeletionTime);
   }
 
   /** Returns whether a candidate that may be a moved source waits for its digest. */
@@ -72,13 +62,13 @@ final class ContentMatcher {
       return;
     }
     List<Source> strongest =
-        sourcesByIdentity.getOrDefault(context.disks().findIdentity(candidate.getId()), List.of());
+        sources.streamByIdentity(context.disks().findIdentity(candidate.getId())).toList();
     for (Evidence evidence : EnumSet.range(Evidence.CONTENT_NAME_AND_DIRECTORY, Evidence.CONTENT)) {
-      List<Source> sources =
+      List<Source> matching =
           listMatchingSources(candidate, digest, evidence).stream()
               .filter(source -> !matches.hasLikelierOrigin(source, candidate))
               .toList();
-      for (Source source : sources) {
+      for (Source source : matching) {
         if (strongest.isEmpty()
             || (evidence != Evidence.CONTENT
                 && !context.snapshot().isLive(source.row())
@@ -90,7 +80,7 @@ final class ContentMatcher {
           matches.addMatch(source, candidate, evidence);
         }
       }
-      strongest = strongest.isEmpty() ? selectAnnotated(sources) : strongest;
+      strongest = strongest.isEmpty() ? selectAnnotated(matching) : strongest;
     }
   }
 
@@ -117,30 +107,19 @@ final class ContentMatcher {
   }
 
   /** A source that has only a history must not displace one that has a value. */
-  private List<Source> selectAnnotated(List<Source> sources) {
-    return sources.stream()
+  private List<Source> selectAnnotated(List<Source> matching) {
+    return matching.stream()
         .filter(source -> Component.of(context.snapshot(), source.id()).isAnnotated())
         .toList();
   }
 
-  private void indexSource(Source source) {
-    VolumePath path = source.path();
-    addSource(sourcesByNames, List.of(path.getName()), source);
-    addSource(sourcesByNames, List.of(path.getParent().getName(), path.getName()), source);
-    if (source.identity() != AttachedDisks.UNKNOWN_IDENTITY) {
-      addSource(sourcesByIdentity, source.identity(), source);
-    }
-    if (source.digest() != null) {
-      addSource(sourcesByDigest, source.digest(), source);
-      earliestDigestDeletionMillis = source.deletionMillis();
-      localDigestDeletionMillis.add(source.localDeletionMillis());
-    }
-    // Whole seconds are too coarse to identify a file under another name.
-    if (!source.isDigestCurrent()
-        && source.modifiedMillis() % 1000 != 0
-        && source.modifiedMillis() >= source.deletionMillis() - EntryHistory.MOVE_WINDOW_MILLIS) {
-      addSource(unhashedSourcesByTime, source.modifiedMillis(), source);
-    }
+  private void addDeletionTime(Source source) {
+    earliestDigestDeletionMillis = Math.min(earliestDigestDeletionMillis, source.deletionMillis());
+    digestDeletionMinutes.add(toMinute(source.localDeletionMillis()));
+  }
+
+  private static int toMinute(long millis) {
+    return Math.clamp(TimeUnit.MILLISECONDS.toMinutes(millis), 0, Integer.MAX_VALUE);
   }
 
   private boolean requestDigestIfDecisive(Candidate candidate) {
@@ -150,19 +129,15 @@ final class ContentMatcher {
                 .history()
                 .mayHaveAppearedSince(
                     earliestDigestDeletionMillis - EntryHistory.MOVE_WINDOW_MILLIS)
-            || !localDigestDeletionMillis
-                .subSet(
-                    candidate.localRecordMillis() - EntryHistory.MOVE_WINDOW_MILLIS,
-                    true,
-                    candidate.localRecordMillis() + EntryHistory.MOVE_WINDOW_MILLIS,
-                    true)
-                .isEmpty();
+            || digestDeletionMinutes.intersects(
+                toMinute(candidate.localRecordMillis() - EntryHistory.MOVE_WINDOW_MILLIS),
+                toMinute(candidate.localRecordMillis() + EntryHistory.MOVE_WINDOW_MILLIS) + 1L);
     boolean isDecisive =
         body.size() == size
             && (mayBeMoved
                 || candidate.history().listLiveRevisions().stream()
                     .map(revision -> List.of(new FileName(revision.body().data())))
-                    .flatMap(key -> sourcesByNames.getOrDefault(key, List.of()).stream())
+                    .flatMap(key -> sources.streamByNames(key, body.modifiedMillis(), null))
                     .anyMatch(source ->
                         source.isDigestCurrent()
                             && source.hasModifiedMillis(body.modifiedMillis())))
@@ -179,18 +154,17 @@ final class ContentMatcher {
       Candidate candidate, @Nullable String digest, Evidence evidence) {
     if (evidence == Evidence.CONTENT) {
       Stream<Source> unhashed =
-          unhashedSourcesByTime
-              .getOrDefault(candidate.getWinner().body().modifiedMillis(), List.of())
-              .stream()
+          sources
+              .streamUnhashedByTime(candidate.getWinner().body().modifiedMillis())
               // Files that a program creates together can share a size and an mtime.
               .filter(source ->
                   source.history().hasReappeared() && !source.volume().equals(candidate.volume()));
-      return Stream.concat(sourcesByDigest.getOrDefault(digest, List.of()).stream(), unhashed)
+      return Stream.concat(sources.streamByDigest(digest), unhashed)
           .filter(source -> !source.hasCoexistedWith(candidate))
           .limit(MAX_SOURCES_PER_CANDIDATE)
           .toList();
     }
-    Map<Id, Source> sources = new TreeMap<>();
+    Map<Id, Source> matching = new TreeMap<>();
     for (Revision revision : candidate.history().listLiveRevisions()) {
       Body body = revision.body();
       FileName name = new FileName(body.data());
@@ -198,21 +172,21 @@ final class ContentMatcher {
           evidence == Evidence.CONTENT_AND_NAME
               ? List.of(name)
               : List.of(readDirectoryName(body.parent()), name);
-      sourcesByNames.getOrDefault(key, List.of()).stream()
+      sources
+          .streamByNames(
+              key, body.modifiedMillis(), hasCurrentContent(candidate, body) ? digest : null)
           .filter(source -> hasSameContent(source, candidate, revision, digest))
           .limit(MAX_SOURCES_PER_CANDIDATE)
-          .forEach(source -> sources.put(source.id(), source));
+          .forEach(source -> matching.put(source.id(), source));
     }
-    return List.copyOf(sources.values());
+    return List.copyOf(matching.values());
   }
 
   private boolean hasSameContent(
       Source source, Candidate candidate, Revision revision, @Nullable String digest) {
     Body body = revision.body();
     boolean hasSameTime = source.hasModifiedMillis(body.modifiedMillis());
-    Body current = candidate.getWinner().body();
-    boolean isCurrentContent =
-        body.size() == current.size() && body.modifiedMillis() == current.modifiedMillis();
+    boolean isCurrentContent = hasCurrentContent(candidate, body);
     if (source.digest() == null || digest == null || !isCurrentContent) {
       return body.size() == size
           && hasSameTime
@@ -225,6 +199,11 @@ final class ContentMatcher {
     return digest.equals(source.digest())
         ? hasSameTime || !source.hasCoexistedWith(candidate)
         : !source.isDigestCurrent() && body.size() == size && hasSameTime;
+  }
+
+  private static boolean hasCurrentContent(Candidate candidate, Body body) {
+    Body current = candidate.getWinner().body();
+    return body.size() == current.size() && body.modifiedMillis() == current.modifiedMillis();
   }
 
   private FileName readDirectoryName(Id directory) {
@@ -271,9 +250,5 @@ final class ContentMatcher {
     return lastSeen == null
         ? scanDelayStartMillis
         : Math.max(scanDelayStartMillis, lastSeen.body().modifiedMillis() - skewMillis);
-  }
-
-  private static <K> void addSource(Map<K, List<Source>> sourcesByKey, K key, Source source) {
-    sourcesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(source);
   }
 }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -96,7 +97,7 @@ final class DirectoryMatcher {
   /**
    * Matches a directory that left before any of its files was recorded, and whose annotations would
    * otherwise be missing, to the only directory of its name that has its mtime, or else that
-   * appeared at that time.
+   * appeared at that time and before the deletion.
    */
   private void matchName(Source source, Matches matches) {
     if (Component.of(snapshot, source.id())
@@ -125,10 +126,26 @@ final class DirectoryMatcher {
                   hasAppearedNear(candidate, source.deletionMillis())
                       || hasAppearedNear(candidate, source.localDeletionMillis()))
               .toList();
+      if (!selected.stream().allMatch(candidate -> isCreatedBeforeDeletion(source, candidate))) {
+        return;
+      }
     }
     if (selected.size() == 1) {
       matches.addMatch(source, selected.getFirst(), Matches.Evidence.NAME);
     }
+  }
+
+  /**
+   * A move creates its target before it deletes its source. If the target was scanned late, the
+   * mtime at which it was first seen dates it.
+   */
+  private boolean isCreatedBeforeDeletion(Source source, Candidate candidate) {
+    long deletionMillis =
+        Math.min(source.localDeletionMillis(), context.arrivals().recordArrival(context, source));
+    return LongStream.of(
+            candidate.localRecordMillis(), candidate.getWinner().body().modifiedMillis())
+        .anyMatch(millis ->
+            millis <= deletionMillis && millis >= deletionMillis - EntryHistory.MOVE_WINDOW_MILLIS);
   }
 
   private static boolean hasAppearedNear(Candidate candidate, long millis) {

@@ -7,13 +7,10 @@ import hometree.scan.disk.FileName;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Finds, in one snapshot, the members that have the digest or most of the sample of an entry. */
 final class DuplicateMembers {
@@ -26,7 +23,7 @@ final class DuplicateMembers {
   private final ChangeTracker tracker;
 
   /** Null until the first lookup, which few rounds make. */
-  private @Nullable Map<Content, List<Integer>> recordsByContent;
+  private @Nullable HashMultimap recordsByContent;
 
   DuplicateMembers(MatchContext context, ChangeTracker tracker) {
     this.context = context;
@@ -55,13 +52,16 @@ final class DuplicateMembers {
 
   private Stream<Integer> streamDuplicates(Id entry) {
     List<Content> contents = streamContents(entry).toList();
-    return contents.stream()
-        .flatMap(content -> getRecordsByContent().getOrDefault(content, List.of()).stream())
-        .collect(Collectors.groupingBy(record -> record, Collectors.counting()))
-        .entrySet()
-        .stream()
-        .filter(sharedCount -> sharedCount.getValue() * 2 > contents.size())
-        .map(Map.Entry::getKey);
+    RoaringBitmap records = new RoaringBitmap();
+    contents.forEach(content -> records.or(getRecordsByContent().findValues(content.hashCode())));
+    return records.stream()
+        .filter(record ->
+            streamContents(snapshot.getTable().getRecordId(record))
+                        .filter(contents::contains)
+                        .count()
+                    * 2
+                > contents.size())
+        .boxed();
   }
 
   /** A directory that has the files of the source among many others is no origin of these few. */
@@ -90,15 +90,15 @@ final class DuplicateMembers {
     return deletionMillis == null || deletionMillis > source.deletionMillis();
   }
 
-  private Map<Content, List<Integer>> getRecordsByContent() {
+  private HashMultimap getRecordsByContent() {
     if (recordsByContent == null) {
-      Map<Content, List<Integer>> records = new HashMap<>();
+      HashMultimap records =
+          tracker.takeScratchMap(snapshot, ChangeTracker.ScratchIndex.MEMBERS_BY_CONTENT);
       tracker
           .streamMemberRecords()
           .forEach(record ->
               streamContents(snapshot.getTable().getRecordId(record))
-                  .forEach(content ->
-                      records.computeIfAbsent(content, _ -> new ArrayList<>(1)).add(record)));
+                  .forEach(content -> records.addValue(content.hashCode(), record)));
       recordsByContent = records;
     }
     return recordsByContent;

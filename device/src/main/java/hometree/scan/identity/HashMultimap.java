@@ -3,11 +3,12 @@ package hometree.scan.identity;
 import hometree.index.IntColumn;
 import hometree.index.RecordTable;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * An append-only multimap whose entries take 12 bytes each, outside the heap. Keys are reduced to
- * 32 bits, so callers verify the values that they get. Thread-safe.
+ * A multimap whose entries take 12 bytes each, outside the heap. Keys are reduced to 32 bits, so
+ * callers verify the values that they get. Thread-safe.
  */
 final class HashMultimap {
   private static final int BUCKET_COUNT = 1 << 16;
@@ -47,6 +48,25 @@ final class HashMultimap {
       }
     }
     return found;
+  }
+
+  /**
+   * Returns the values of {@code key}, newest first, and reads each only when it is consumed. Not
+   * thread-safe.
+   */
+  IntStream streamNewestValues(long key) {
+    int hash = hashKey(key);
+    return IntStream.iterate(
+            newestEntries[hash & (BUCKET_COUNT - 1)], entry -> entry != 0, olderEntries::get)
+        .filter(entry -> hashes.get(entry) == hash)
+        .map(values::get);
+  }
+
+  /** Removes all entries, in time proportional to their number, and keeps their memory. */
+  synchronized void clear() {
+    for (; entryCount > 0; entryCount--) {
+      newestEntries[hashes.get(entryCount) & (BUCKET_COUNT - 1)] = 0;
+    }
   }
 
   private static int hashKey(long key) {

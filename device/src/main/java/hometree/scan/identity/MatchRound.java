@@ -16,15 +16,12 @@ import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
 import hometree.tree.identity.Edges;
 import hometree.tree.identity.PinnedDirectories;
-import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /**
  * Derives, from one snapshot, the evidence that hosted members lack and the edges that inodes and
@@ -44,7 +41,7 @@ final class MatchRound {
   private final ReplacedContentMatcher replacedContentMatcher;
   private final KeptOriginalMatcher keptOriginalMatcher;
   private final RestoredContentMatcher restoredContentMatcher;
-  private final LongSet affectedSizes = new LongRBTreeSet();
+  private final Roaring64Bitmap affectedSizes = new Roaring64Bitmap();
   private final RoaringBitmap pathSources;
 
   /** The round updates {@code pathSources}, the sources that remain to be matched by path. */
@@ -95,9 +92,7 @@ final class MatchRound {
         component.streamMemberRows().sorted().forEach(this::updateSample);
       }
     }
-    for (long size : affectedSizes.toLongArray()) {
-      matchFilesOfSize(size);
-    }
+    affectedSizes.forEach(this::matchFilesOfSize);
   }
 
   /** The match of a directory depends on the other sources of its round. */
@@ -157,7 +152,7 @@ final class MatchRound {
     } else if (source.type() == RecordType.FILE) {
       restoredContentMatcher.matchSource(source, matches);
       if (source.size() > 0) {
-        affectedSizes.add(source.size());
+        affectedSizes.addLong(source.size());
       }
     }
     if (context.roles().hostedVolumes().contains(source.volume())) {
@@ -235,23 +230,30 @@ final class MatchRound {
   }
 
   private void matchFilesOfSize(long size) {
-    List<Source> sources = new ArrayList<>();
-    for (int record : tracker.findSourceRecords(size)) {
-      Source source = Source.findSource(context, record);
-      if (source != null && source.type() == RecordType.FILE && source.size() == size) {
-        sources.add(source);
-      }
-    }
+    SizeSources sources =
+        new SizeSources(
+            context,
+            size,
+            tracker.findSourceRecords(size),
+            tracker.takeScratchMap(snapshot, ChangeTracker.ScratchIndex.SOURCES_OF_SIZE));
     ContentMatcher matcher = new ContentMatcher(context, size, sources, matches);
     RoaringBitmap records = tracker.findCandidateRecords(snapshot, size);
     boolean needsSuggestions =
         records.getCardinality() <= MAX_HASHED_SUGGESTIONS
-            && sources.stream().anyMatch(this::isMissingWithDigest);
-    RenameMatcher.matchSources(context, sources, records, matches);
+            && !records.isEmpty()
+            && sources.streamAll().anyMatch(this::isMissingWithDigest);
+    RenameMatcher renameMatcher = new RenameMatcher(context, tracker, records);
+    sources
+        .streamAll()
+        .forEach(source -> {
+          renameMatcher.matchSource(source, matches);
+          matches.drainEdgesIfFull(edits);
+        });
     for (int record : records) {
       Candidate candidate = context.findCandidate(snapshot.findRow(record), RecordType.FILE);
       if (candidate != null) {
         matcher.matchCandidate(candidate);
+        matches.drainEdgesIfFull(edits);
         if (needsSuggestions && candidate.getWinner().body().size() == size) {
           var _ = context.findOrRequestDigest(candidate);
         }
@@ -260,11 +262,12 @@ final class MatchRound {
     matches.drainEdges(edits);
     if (matcher.isDigestPending()) {
       // The digest's record makes these sources affected again.
-      for (Source source : sources) {
-        int record = snapshot.getTable().getRecord(source.row());
-        pathSources.remove(record);
-        tracker.markAwaitingDigest(record);
-      }
+      sources
+          .streamRecords()
+          .forEach(record -> {
+            pathSources.remove(record);
+            tracker.markAwaitingDigest(record);
+          });
     }
   }
 

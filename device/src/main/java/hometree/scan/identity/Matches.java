@@ -25,6 +25,9 @@ final class Matches {
    */
   private static final int LARGE_COMPONENT_MEMBERS = Component.MAX_MEMBERS / 4;
 
+  /** Each match holds the histories of two entries. */
+  private static final int MAX_PENDING_MATCHES = 2048;
+
   /** What a source and a candidate share, strongest first. */
   enum Evidence {
     INODE,
@@ -50,6 +53,7 @@ final class Matches {
   private final Map<Id, List<Match>> detachedMatchesByCandidate = new TreeMap<>();
   private final MembersBySize membersBySize;
   private final DuplicateMembers duplicates;
+  private int pendingCount;
 
   Matches(MatchContext context, ChangeTracker tracker) {
     this.context = context;
@@ -70,10 +74,19 @@ final class Matches {
     List<Match> matches = matchesBySource.computeIfAbsent(source.id(), _ -> new ArrayList<>());
     if (matches.stream().noneMatch(match -> match.candidate().row() == candidate.row())) {
       matches.add(new Match(source, candidate, evidence));
+      pendingCount++;
     }
     matches.sort(MOST_LIKELY_FIRST);
     if (matches.size() > MAX_MATCHES_PER_SOURCE) {
       matches.removeLast();
+      pendingCount--;
+    }
+  }
+
+  /** Bounds the heap. Call it only after all matches of a candidate, which compete. */
+  void drainEdgesIfFull(Consumer<Consumer<Transaction>> edits) {
+    if (pendingCount >= MAX_PENDING_MATCHES) {
+      drainEdges(edits);
     }
   }
 
@@ -101,6 +114,7 @@ final class Matches {
       }
     });
     matchesBySource.clear();
+    pendingCount = 0;
     edges.forEach(edits);
   }
 

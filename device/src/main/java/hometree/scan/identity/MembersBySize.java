@@ -7,25 +7,24 @@ import hometree.model.Id;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds, in one snapshot, the values of the members that may be duplicates of an entry. */
 final class MembersBySize {
   private record SizeAndField(long size, String field) {}
 
+  private static final int MAX_CACHED_RESULTS = 4096;
+
   private final ReplicaSnapshot snapshot;
   private final ChangeTracker tracker;
   private final Map<SizeAndField, Boolean> hasValueCache = new HashMap<>();
 
-  /** Empty until the first lookup, which few rounds make. */
-  private final Long2ObjectMap<IntList> recordsBySize = new Long2ObjectOpenHashMap<>();
+  /** Null until the first lookup, which few rounds make. */
+  private @Nullable HashMultimap recordsBySize;
 
   MembersBySize(ReplicaSnapshot snapshot, ChangeTracker tracker) {
     this.snapshot = snapshot;
@@ -34,6 +33,9 @@ final class MembersBySize {
 
   /** Returns whether {@code field} has a value on a member with a file size of {@code source}. */
   boolean hasValueAtEqualSize(Source source, String field) {
+    if (hasValueCache.size() > MAX_CACHED_RESULTS) {
+      hasValueCache.clear();
+    }
     // The anchor of an entry without values is not updated by a save.
     return LongStream.concat(LongStream.of(source.size()), streamSizes(source.id()))
         .anyMatch(
@@ -41,18 +43,26 @@ final class MembersBySize {
   }
 
   private boolean hasValue(SizeAndField key) {
-    if (recordsBySize.isEmpty()) {
-      tracker.streamMemberRecords().forEach(this::indexMember);
-    }
-    return recordsBySize
-        .getOrDefault(key.size(), IntList.of())
-        .intStream()
-        .anyMatch(record -> Component.ofRecord(snapshot, record).findValueRow(key.field()) != NONE);
+    return getRecordsBySize()
+        .streamNewestValues(key.size())
+        .anyMatch(record ->
+            Component.ofRecord(snapshot, record).findValueRow(key.field()) != NONE
+                && streamSizes(snapshot.getTable().getRecordId(record))
+                    .anyMatch(size -> size == key.size()));
   }
 
-  private void indexMember(int record) {
-    streamSizes(snapshot.getTable().getRecordId(record))
-        .forEach(size -> recordsBySize.computeIfAbsent(size, _ -> new IntArrayList(1)).add(record));
+  private HashMultimap getRecordsBySize() {
+    if (recordsBySize == null) {
+      HashMultimap records =
+          tracker.takeScratchMap(snapshot, ChangeTracker.ScratchIndex.MEMBERS_BY_SIZE);
+      tracker
+          .streamMemberRecords()
+          .forEach(record ->
+              streamSizes(snapshot.getTable().getRecordId(record))
+                  .forEach(size -> records.addValue(size, record)));
+      recordsBySize = records;
+    }
+    return recordsBySize;
   }
 
   /** Returns the size of a file, or the sizes in a directory's sample, without 0. */

@@ -2,13 +2,9 @@ package hometree.scan.identity;
 
 import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
 
-import hometree.index.RecordTable;
 import hometree.model.RecordType;
 import hometree.model.Revision;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -17,41 +13,56 @@ import org.roaringbitmap.RoaringBitmap;
  * on this device may have both.
  */
 final class RenameMatcher {
-  private RenameMatcher() {}
+  private final MatchContext context;
+  private final ChangeTracker tracker;
+  private final RoaringBitmap records;
 
-  /**
-   * {@code records} includes each hosted file that has, or had, the one size of {@code sources}.
-   */
-  static void matchSources(
-      MatchContext context, List<Source> sources, RoaringBitmap records, Matches matches) {
-    List<Source> unidentified =
-        sources.stream().filter(source -> isUnidentified(context, source)).toList();
-    if (unidentified.isEmpty()) {
+  /** Null until the first unidentified source, which few rounds have. */
+  private @Nullable HashMultimap rowsByMtime;
+
+  /** {@code records} includes each hosted file that has, or had, the one size of all sources. */
+  RenameMatcher(MatchContext context, ChangeTracker tracker, RoaringBitmap records) {
+    this.context = context;
+    this.tracker = tracker;
+    this.records = records;
+  }
+
+  void matchSource(Source source, Matches matches) {
+    if (!isUnidentified(context, source)) {
       return;
     }
-    RecordTable table = context.snapshot().getTable();
-    Map<Long, List<Integer>> rowsByMtime = new HashMap<>();
-    unidentified.forEach(source -> rowsByMtime.put(source.modifiedMillis(), new ArrayList<>()));
-    for (int record : records) {
-      int row = context.snapshot().findRow(record);
-      Revision last = EntryHistory.findLastObservation(table, row);
-      List<Integer> rows = last == null ? null : rowsByMtime.get(last.body().modifiedMillis());
-      if (last != null && rows != null && last.body().size() == sources.getFirst().size()) {
-        rows.add(row);
+    int[] others =
+        getRowsByMtime(source.size())
+            .streamNewestValues(source.modifiedMillis())
+            .filter(row -> row != source.row() && hasLastMtime(row, source.modifiedMillis()))
+            .limit(2)
+            .toArray();
+    Candidate candidate =
+        others.length == 1 ? context.findCandidate(others[0], RecordType.FILE) : null;
+    if (candidate != null && isCreatedAtDeletion(source, candidate)) {
+      matches.addMatch(source, candidate, Matches.Evidence.SIZE_AND_MTIME);
+    }
+  }
+
+  private HashMultimap getRowsByMtime(long size) {
+    if (rowsByMtime == null) {
+      rowsByMtime =
+          tracker.takeScratchMap(
+              context.snapshot(), ChangeTracker.ScratchIndex.CANDIDATES_BY_MTIME);
+      for (int record : records) {
+        int row = context.snapshot().findRow(record);
+        Revision last = EntryHistory.findLastObservation(context.snapshot().getTable(), row);
+        if (last != null && last.body().size() == size) {
+          rowsByMtime.addValue(last.body().modifiedMillis(), row);
+        }
       }
     }
-    for (Source source : unidentified) {
-      List<Integer> others =
-          rowsByMtime.getOrDefault(source.modifiedMillis(), List.of()).stream()
-              .filter(row -> row != source.row())
-              .limit(2)
-              .toList();
-      Candidate candidate =
-          others.size() == 1 ? context.findCandidate(others.getFirst(), RecordType.FILE) : null;
-      if (candidate != null && isCreatedAtDeletion(source, candidate)) {
-        matches.addMatch(source, candidate, Matches.Evidence.SIZE_AND_MTIME);
-      }
-    }
+    return rowsByMtime;
+  }
+
+  private boolean hasLastMtime(int row, long modifiedMillis) {
+    Revision last = EntryHistory.findLastObservation(context.snapshot().getTable(), row);
+    return last != null && last.body().modifiedMillis() == modifiedMillis;
   }
 
   /** Whole seconds are too coarse to identify a file under another name. */

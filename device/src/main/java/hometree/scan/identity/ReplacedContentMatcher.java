@@ -16,6 +16,7 @@ import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Anchor;
+import hometree.tree.identity.Component;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -29,7 +30,8 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * Finds the files that appeared with the previous content of a member when a scan recorded its
  * save. Without the previous inode, a copy followed by a save leaves the same disk as a move
- * followed by a new file, so both entries share the annotations.
+ * followed by a new file, so both entries share the annotations. That is a guess, and so joins no
+ * entry that has annotations of its own.
  */
 final class ReplacedContentMatcher {
   /** The index of fewer files of one size takes more memory than it saves time. */
@@ -292,9 +294,8 @@ final class ReplacedContentMatcher {
     tracker.addSourceSize(snapshot, snapshot.getTable().getRecord(source.row()), source.size());
     // A crawl records its saves last. A file that was recorded before the new content was written
     // has coexisted with the previous content, and is a copy.
-    long startMillis =
-        Math.clamp(writtenMillis, savedMillis - MOVE_WINDOW_MILLIS, savedMillis)
-            - SAVE_WINDOW_MILLIS;
+    long writeMillis = Math.clamp(writtenMillis, savedMillis - MOVE_WINDOW_MILLIS, savedMillis);
+    long startMillis = writeMillis - SAVE_WINDOW_MILLIS;
     RoaringBitmap rows = new RoaringBitmap();
     getFilesByVolume(source.size())
         .forEach((volume, files) -> {
@@ -321,7 +322,8 @@ final class ReplacedContentMatcher {
           && candidate
               .history()
               .hasAppearedBetween(
-                  startMillis,
+                  // Only a move to another volume leaves both files for a scan to see.
+                  candidate.volume().equals(source.volume()) ? writeMillis : startMillis,
                   Math.min(latestMillis, computeEndMillis(source, savedMillis, candidate)))) {
         compareDigests(source, candidate);
       }
@@ -362,6 +364,9 @@ final class ReplacedContentMatcher {
   }
 
   private void compareDigests(Source source, Candidate candidate) {
+    if (Component.of(snapshot, candidate.getId()).isAnnotated()) {
+      return;
+    }
     String digest = context.findDigest(candidate.getId(), candidate.getWinner().contentVersion());
     if (digest == null) {
       pendingRows.add(candidate.row());
