@@ -162,7 +162,10 @@ final class DeviceRegistry {
     return revokedClients;
   }
 
-  private void setIdentity(Identity next) {
+  private void setIdentity(Identity received) {
+    Identity next =
+        received.withLog(
+            received.log().retainOrdersOf(identity.log(), deviceKey, received.household()));
     boolean hasNewOrder = !next.log().computeOrder().equals(identity.log().computeOrder());
     identity = next;
     membership = next.getMembership();

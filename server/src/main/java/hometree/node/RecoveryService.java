@@ -86,7 +86,7 @@ public final class RecoveryService {
   public synchronized DeviceId installKey(String keyText, @Nullable String oldKeyText) {
     DeviceKey key = RecoveryKeyFile.parseKey(keyText);
     List<Statement> statements = signReplacement(key.getDeviceId(), oldKeyText);
-    Order order = devices.getIdentity().log().computeOrder();
+    Order order = devices.getIdentity().log().computeFinalOrder();
     if (!order.members().isEmpty()) {
       statements.add(signClaim(key, order));
     }
@@ -148,15 +148,22 @@ public final class RecoveryService {
 
   List<String> findWarnings() {
     boolean isFirst = findTrustedKey() == null;
-    return listAnnouncements().stream()
-        .filter(announcement -> !announcement.isAnnouncerRetired())
-        .map(announcement ->
-            "device \"%s\" has created the recovery key %s: if it is yours, run \"hometree recovery-key confirm%s\" here; if not, retire that device"
-                .formatted(
-                    announcement.announcer(),
-                    announcement.fingerprint(),
-                    isFirst ? "" : " --replace OLD_FILE"))
-        .toList();
+    List<String> warnings =
+        listAnnouncements().stream()
+            .filter(announcement -> !announcement.isAnnouncerRetired())
+            .map(announcement ->
+                "device \"%s\" has created the recovery key %s: if it is yours, run \"hometree recovery-key confirm%s\" here; if not, retire that device"
+                    .formatted(
+                        announcement.announcer(),
+                        announcement.fingerprint(),
+                        isFirst ? "" : " --replace OLD_FILE"))
+            .collect(Collectors.toCollection(ArrayList::new));
+    for (DeviceId device : devices.getIdentity().log().computeUnrepeatedOrder().expelled()) {
+      warnings.add(
+          "the recovery key was replaced on a device that had not received the expulsion of \"%s\": on the device that made it, repeat \"hometree device retire %s --recovery-key FILE\" with the new key"
+              .formatted(replica.getSnapshot().getHousehold().getDeviceName(device), device));
+    }
+    return warnings;
   }
 
   private Outcome issueOrder(

@@ -144,6 +144,33 @@ class RecoveryKeyTest {
   }
 
   @Test
+  void keyThatIsReplacedBeforeAnOrderArrivesLeavesItInForceEverywhere() {
+    installKeyEverywhere();
+    nas.setPaused(true);
+    household.startMember(stolen, "accomplice");
+    waitForMembers("accomplice desktop nas stolen", desktop);
+    stolen.retireDevice("desktop");
+    waitUntil("the desktop knows of its retirement", desktop::isRetired);
+    stolen.close();
+    desktop.setPaused(true);
+    nas.getRecoveryService().expelDevices(List.of("stolen"), key);
+    String newKey = RecoveryService.generateKey();
+    DeviceId fingerprint = desktop.getRecoveryService().installKey(newKey, key);
+    nas.setPaused(false);
+    desktop.setPaused(false);
+
+    waitUntil(
+        "the NAS has adopted the key",
+        () -> fingerprint.equals(nas.getRecoveryService().findTrustedKey()));
+    waitForMembers("desktop nas", nas, desktop);
+    assertSyncs(desktop, nas);
+    assertThat(nas.getStatus().warnings().toString()).contains("expulsion of \"stolen\"");
+
+    nas.getRecoveryService().expelDevices(List.of("stolen"), newKey);
+    assertThat(nas.getStatus().warnings().toString()).doesNotContain("expulsion");
+  }
+
+  @Test
   void withoutAKeyAPersonReversesTheRetirementsOnEachDevice() {
     retireNasFromStolenDevice();
     nas.getRecoveryService().expelDevices(List.of("stolen"), null);

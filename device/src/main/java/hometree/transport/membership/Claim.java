@@ -40,6 +40,10 @@ public sealed interface Claim {
       return new Order(allMembers, allExpelled, unite(reversed, other.reversed));
     }
 
+    boolean includesOrder(Order other) {
+      return uniteWith(other).equals(this);
+    }
+
     static Order read(ByteReader reader) {
       return new Order(
           Set.copyOf(reader.readList(ByteReader::readDeviceId)),
@@ -68,6 +72,12 @@ public sealed interface Claim {
   /** Signed by the recovery key that {@code key} replaces. A first key signs its own. */
   record KeyChange(DeviceId key) implements Claim {}
 
+  /**
+   * Signed by a member that held the statement {@code order} before its key was replaced. Nothing
+   * else tells that order from one that a finder of the replaced key has signed.
+   */
+  record Endorsement(UUID order) implements Claim {}
+
   static Claim read(ByteReader reader) {
     int kind = reader.readByte();
     return switch (kind) {
@@ -76,6 +86,7 @@ public sealed interface Claim {
       case 2 -> Order.read(reader);
       case 3 -> new KeyChange(reader.readDeviceId());
       case 4 -> new ClientRevocation(reader.readString());
+      case 5 -> new Endorsement(new UUID(reader.readLong(), reader.readLong()));
       default -> throw new MalformedDataException("unknown kind of statement " + kind);
     };
   }
@@ -88,6 +99,11 @@ public sealed interface Claim {
       case Order order -> order.write(writer.writeByte(2));
       case KeyChange(DeviceId key) -> writer.writeByte(3).writeDeviceId(key);
       case ClientRevocation(String clientId) -> writer.writeByte(4).writeString(clientId);
+      case Endorsement(UUID order) ->
+          writer
+              .writeByte(5)
+              .writeLong(order.getMostSignificantBits())
+              .writeLong(order.getLeastSignificantBits());
     };
   }
 }

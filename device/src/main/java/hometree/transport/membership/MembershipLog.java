@@ -5,6 +5,7 @@ import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
 import hometree.transport.membership.Claim.Admission;
 import hometree.transport.membership.Claim.ClientRevocation;
+import hometree.transport.membership.Claim.Endorsement;
 import hometree.transport.membership.Claim.KeyChange;
 import hometree.transport.membership.Claim.Order;
 import hometree.transport.membership.Claim.Retirement;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * arrival. Immutable. See {@code journal/recovery-key.md}.
  *
  * @param keys the recovery keys that this device has trusted, the current one last
- * @param localOrder what a person has ordered on this device without the key
+ * @param localOrder what a person has ordered on this device without the key, and the orders that
+ *     were in force here when a device that lacked them replaced the key
  * @param unsigned the devices that versions without statements have retired
  */
 public record MembershipLog(
@@ -112,12 +114,13 @@ public record MembershipLog(
     do {
       admitted = takeValid(pending, log.createSignerFilter(), household);
     } while (accepted.addAll(admitted));
+    accepted.addAll(takeValid(pending, log.createEndorsementFilter(Set.of()), household));
     accepted.retainAll(log.selectRelevant());
     // Those that were held come first, so that a flood displaces nothing.
     Set<Statement> bounded =
         accepted.stream()
             .sorted(
-                Comparator.comparing((Statement statement) -> !statement.needsRecoveryKey())
+                Comparator.comparing((Statement statement) -> !log.isSignedByKeyInForce(statement))
                     .thenComparing(statement -> !statements.contains(statement)))
             .limit(MAX_STATEMENT_COUNT)
             .collect(Collectors.toUnmodifiableSet());
@@ -132,15 +135,42 @@ public record MembershipLog(
 
   /** Returns the union of the orders in force. */
   public Order computeOrder() {
-    return statements.stream()
-        .filter(this::isCurrentOrder)
-        .map(statement -> (Order) statement.getClaim())
-        .reduce(localOrder, Order::uniteWith);
+    return computeOrderWithout(Set.of());
+  }
+
+  /** Returns the union of the orders that rest on no other device's endorsement. */
+  public Order computeFinalOrder() {
+    return uniteOrders(localOrder, this::isCurrentOrder);
+  }
+
+  /** Returns the union of the orders in force that the trusted key has yet to repeat. */
+  public Order computeUnrepeatedOrder() {
+    return uniteOrders(Order.EMPTY, createEndorsementFilter(Set.of()));
+  }
+
+  /**
+   * Keeps the orders of {@code earlier} in force if a new key has not repeated them, and endorses
+   * them as {@code key} for the devices that never held them.
+   */
+  public MembershipLog retainOrdersOf(MembershipLog earlier, DeviceKey key, DeviceId household) {
+    Order held = earlier.uniteOrders(Order.EMPTY, earlier::isCurrentOrder);
+    if (uniteOrders(Order.EMPTY, this::isCurrentOrder).includesOrder(held)) {
+      return this;
+    }
+    List<Statement> retained = new ArrayList<>();
+    for (Statement order : earlier.statements.stream().filter(earlier::isCurrentOrder).toList()) {
+      retained.add(order);
+      retained.add(Statement.signClaim(key, household, new Endorsement(order.getId())));
+    }
+    return addLocalOrder(held).addStatements(household, retained);
   }
 
   /** Returns the retired devices, with those of {@code enrolled} that the order in force omits. */
   public Set<DeviceId> computeRetired(Collection<DeviceId> enrolled) {
-    Order order = computeOrder();
+    return computeRetired(computeOrder(), enrolled);
+  }
+
+  private Set<DeviceId> computeRetired(Order order, Collection<DeviceId> enrolled) {
     Predicate<DeviceId> isRecognised = createMemberFilter(order);
     Set<DeviceId> retired = new HashSet<>(order.expelled());
     unsigned.stream().filter(device -> !order.members().contains(device)).forEach(retired::add);
@@ -175,15 +205,14 @@ public record MembershipLog(
   }
 
   /**
-   * Returns an order that includes those in force.
+   * Returns an order that includes the final ones.
    *
    * @param enrolled every device that the issuer knows of
    * @param reinstated the devices whose known retirements it reverses, whoever made them
    */
   public Order createOrder(
       Collection<DeviceId> enrolled, Set<DeviceId> expelled, Set<DeviceId> reinstated) {
-    Order current = computeOrder();
-    Predicate<DeviceId> isRecognised = createMemberFilter(current);
+    Predicate<DeviceId> isRecognised = createMemberFilter(computeOrderWithout(expelled));
     Set<DeviceId> members = new HashSet<>(enrolled);
     Set<UUID> reversed = new HashSet<>();
     for (Statement statement : statements) {
@@ -196,7 +225,7 @@ public record MembershipLog(
     }
     members.removeIf(device -> unsigned.contains(device) || !isRecognised.test(device));
     members.addAll(reinstated);
-    return current.uniteWith(new Order(members, expelled, reversed));
+    return computeFinalOrder().uniteWith(new Order(members, expelled, reversed));
   }
 
   /** Returns the statements that fit into a handshake: the key's, then retirements, then others. */
@@ -207,6 +236,7 @@ public record MembershipLog(
         statements.stream()
             .sorted(
                 Comparator.comparing((Statement other) -> !other.needsRecoveryKey())
+                    .thenComparing(other -> !(other.getClaim() instanceof Endorsement))
                     .thenComparing(other -> !(other.getClaim() instanceof Retirement)))
             .toList()) {
       byteCount += statement.encode().length;
@@ -221,9 +251,52 @@ public record MembershipLog(
     return statement.getClaim() instanceof Order && statement.getSigner().equals(findTrustedKey());
   }
 
+  private boolean isSignedByKeyInForce(Statement statement) {
+    return statement.getClaim() instanceof KeyChange || isCurrentOrder(statement);
+  }
+
+  private boolean isReplacedKeysOrder(Statement statement) {
+    return statement.getClaim() instanceof Order
+        && keys.contains(statement.getSigner())
+        && !isCurrentOrder(statement);
+  }
+
+  private Order computeOrderWithout(Set<DeviceId> endorsers) {
+    return uniteOrders(computeFinalOrder(), createEndorsementFilter(endorsers));
+  }
+
+  private Order uniteOrders(Order initial, Predicate<Statement> filter) {
+    return statements.stream()
+        .filter(filter)
+        .map(statement -> (Order) statement.getClaim())
+        .reduce(initial, Order::uniteWith);
+  }
+
+  /**
+   * Accepts the orders of replaced keys that a device outside {@code ignoredSigners} endorses. It
+   * must be active without such orders, so that a replaced key gives a thief nothing that lasts.
+   */
+  private Predicate<Statement> createEndorsementFilter(Set<DeviceId> ignoredSigners) {
+    List<Statement> endorsements =
+        statements.stream().filter(each -> each.getClaim() instanceof Endorsement).toList();
+    if (endorsements.isEmpty()) {
+      return _ -> false;
+    }
+    Set<DeviceId> retired =
+        computeRetired(
+            computeFinalOrder(), endorsements.stream().map(Statement::getSigner).toList());
+    Set<Claim> valid =
+        endorsements.stream()
+            .filter(each ->
+                !retired.contains(each.getSigner()) && !ignoredSigners.contains(each.getSigner()))
+            .map(Statement::getClaim)
+            .collect(Collectors.toSet());
+    return order -> isReplacedKeysOrder(order) && valid.contains(new Endorsement(order.getId()));
+  }
+
   /** Accepts the statements of devices whose signer may make them. */
   private Predicate<Statement> createSignerFilter() {
-    Predicate<DeviceId> isRecognised = createMemberFilter(computeOrder());
+    Predicate<DeviceId> isRecognised = createMemberFilter(computeFinalOrder());
     return statement -> !statement.needsRecoveryKey() && isRecognised.test(statement.getSigner());
   }
 
@@ -248,19 +321,24 @@ public record MembershipLog(
 
   private Set<Statement> selectRelevant() {
     List<Statement> orders = statements.stream().filter(this::isCurrentOrder).toList();
+    Order repeated = uniteOrders(Order.EMPTY, this::isCurrentOrder);
+    Predicate<Statement> isUnrepeated =
+        createEndorsementFilter(Set.of())
+            .and(order -> !repeated.includesOrder((Order) order.getClaim()));
     return Stream.concat(
             orders.stream()
                 .filter(order -> orders.stream().noneMatch(other -> supersedes(other, order))),
             statements.stream()
-                .filter(createSignerFilter().or(other -> other.getClaim() instanceof KeyChange)))
+                .filter(
+                    createSignerFilter()
+                        .or(other -> other.getClaim() instanceof KeyChange)
+                        .or(isUnrepeated)))
         .collect(Collectors.toSet());
   }
 
   private static boolean supersedes(Statement later, Statement earlier) {
     return !later.equals(earlier)
-        && ((Order) later.getClaim())
-            .uniteWith((Order) earlier.getClaim())
-            .equals(later.getClaim());
+        && ((Order) later.getClaim()).includesOrder((Order) earlier.getClaim());
   }
 
   /**

@@ -264,6 +264,33 @@ class MembershipLogTest {
   }
 
   @Test
+  void orderOfAReplacedKeyCountsOnlyWhileItsEndorserIsActive() {
+    DeviceKey ownerKey = DEVICE_KEYS.getFirst();
+    DeviceKey thiefKey = DEVICE_KEYS.getLast();
+    DeviceId owner = ownerKey.getDeviceId();
+    DeviceId thief = thiefKey.getDeviceId();
+    List<DeviceId> enrolled = List.of(owner, thief);
+    MembershipLog replaced =
+        TRUSTING.addStatements(
+            HOUSEHOLD, List.of(sign(RECOVERY_KEY, new KeyChange(OTHER_KEY.getDeviceId()))));
+    Statement retirement = replaced.signRetirement(ownerKey, HOUSEHOLD, thief);
+    Statement forged =
+        sign(RECOVERY_KEY, new Order(Set.of(thief), Set.of(owner), Set.of(retirement.getId())));
+    MembershipLog attacked =
+        replaced
+            .addStatements(
+                HOUSEHOLD, List.of(forged, sign(thiefKey, new Claim.Endorsement(forged.getId()))))
+            .retainOrdersOf(replaced, ownerKey, HOUSEHOLD);
+    assertThat(attacked.computeRetired(enrolled)).containsExactly(owner);
+
+    Statement order = sign(OTHER_KEY, attacked.createOrder(enrolled, Set.of(thief), Set.of()));
+    for (Statement response : List.of(retirement, order)) {
+      assertThat(attacked.addStatements(HOUSEHOLD, List.of(response)).computeRetired(enrolled))
+          .containsExactly(thief);
+    }
+  }
+
+  @Test
   void damagedOrForeignStatementIsRefused() {
     Order order = new Order(Set.of(new DeviceId(2, 2)), Set.of(new DeviceId(3, 3)), Set.of());
     List<Statement> offered =
