@@ -8,8 +8,10 @@ import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.replica.Replica;
+import hometree.replica.Transaction;
 import hometree.transport.Transport;
 import hometree.transport.address.Address;
 import hometree.transport.address.RelayUrl;
@@ -89,41 +91,48 @@ public final class RouteSettings {
     return transport.getRelays().listRelays();
   }
 
-  /** Adds the relay to the household, in place of an earlier URL with the same key. */
+  /**
+   * Adds the relay to the household, and prefers this URL to earlier ones with the same key. Their
+   * tokens stay in use, because a device that is away knows no other.
+   */
   public void addRelay(RelayUrl relay) {
     replica.write(transaction -> {
       Map<String, RelayUrl> relays = readRelays(transaction.getSnapshot());
-      if (relays.size() >= MAX_RELAY_COUNT && !relays.containsKey(getField(relay))) {
+      RelayUrl previous = relays.get(getField(relay));
+      if (listUrls(relays).size() >= MAX_RELAY_COUNT
+          && relays.values().stream().noneMatch(other -> hasSameToken(other, relay))) {
         throw new HometreeException(
             ErrorCode.LIMIT_EXCEEDED,
             "a household has at most %d relays: remove one first".formatted(MAX_RELAY_COUNT));
       }
-      return transaction.putResolved(
-          RecordKey.ofHousehold(getField(relay)), Body.ofText(relay.encode()));
+      if (previous != null && !relays.containsKey(getTokenField(previous))) {
+        writeField(transaction, getTokenField(previous), previous.encode());
+      }
+      writeField(transaction, getTokenField(relay), relay.encode());
+      return writeField(transaction, getField(relay), relay.encode());
     });
     applyRelays();
   }
 
-  /** Removes the relay with this URL or {@code HOST:PORT} from the household. */
+  /** Removes the token of this URL, or the relay at {@code HOST:PORT}, from the household. */
   public void removeRelay(String urlOrAddress) {
-    Optional<DeviceId> key =
-        urlOrAddress.contains("/")
-            ? Optional.of(RelayUrl.parse(urlOrAddress).key())
-            : Optional.empty();
+    RelayUrl url = urlOrAddress.contains("/") ? RelayUrl.parse(urlOrAddress) : null;
     replica.write(transaction -> {
-      List<RelayUrl> matches =
-          readRelays(transaction.getSnapshot()).values().stream()
-              .filter(relay ->
-                  key.map(relay.key()::equals)
-                      .orElseGet(
-                          () -> relay.address().toString().equalsIgnoreCase(urlOrAddress.strip())))
-              .toList();
-      if (matches.isEmpty()) {
+      Map<String, RelayUrl> relays = readRelays(transaction.getSnapshot());
+      // A URL whose token the household has never had stands for its relay.
+      boolean isToken =
+          url != null && transaction.findState(RecordKey.ofHousehold(getTokenField(url))) != null;
+      relays
+          .values()
+          .removeIf(relay ->
+              url == null
+                  ? !relay.address().toString().equalsIgnoreCase(urlOrAddress.strip())
+                  : !(isToken ? hasSameToken(relay, url) : relay.key().equals(url.key())));
+      if (relays.isEmpty()) {
         throw new HometreeException(
             ErrorCode.NOT_FOUND, "the household has no such relay: see \"hometree relay list\"");
       }
-      matches.forEach(relay ->
-          transaction.putResolved(RecordKey.ofHousehold(getField(relay)), Body.ofText("")));
+      relays.keySet().forEach(field -> writeField(transaction, field, ""));
       return true;
     });
     applyRelays();
@@ -134,14 +143,22 @@ public final class RouteSettings {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     if (snapshot.getHousehold() != appliedHousehold) {
       appliedHousehold = snapshot.getHousehold();
-      transport.getRelays().setRelays(readRelays(snapshot).values());
+      transport.getRelays().setRelays(listUrls(readRelays(snapshot)));
     }
   }
 
-  /** A relay of this device's invitation counts for as long as it has no record. */
+  /** Returns each URL once. A relay's field sorts before those of its tokens. */
+  private static List<RelayUrl> listUrls(Map<String, RelayUrl> relays) {
+    return relays.values().stream().distinct().toList();
+  }
+
+  /**
+   * Returns the URLs by field, each with the address of its relay's preferred one. A relay of this
+   * device's invitation counts for as long as it has no record.
+   */
   private Map<String, RelayUrl> readRelays(ReplicaSnapshot snapshot) {
     Map<String, RelayUrl> relays = new TreeMap<>();
-    invitationRelays.forEach(relay -> relays.put(getField(relay), relay));
+    invitationRelays.forEach(relay -> relays.putIfAbsent(getField(relay), relay));
     RecordTable table = snapshot.getTable();
     snapshot.forEachProperty(
         RecordTable.HOUSEHOLD_RECORD,
@@ -153,6 +170,8 @@ public final class RouteSettings {
                 .ifPresent(relay -> relays.put(field, relay));
           }
         });
+    relays.replaceAll((_, url) ->
+        new RelayUrl(relays.getOrDefault(getField(url), url).address(), url.key(), url.token()));
     return relays;
   }
 
@@ -168,5 +187,17 @@ public final class RouteSettings {
 
   private static String getField(RelayUrl relay) {
     return Fields.RELAY_PREFIX + relay.key();
+  }
+
+  private static String getTokenField(RelayUrl relay) {
+    return getField(relay) + ":" + relay.token().computeFingerprint();
+  }
+
+  private static boolean hasSameToken(RelayUrl first, RelayUrl second) {
+    return getTokenField(first).equals(getTokenField(second));
+  }
+
+  private static Id writeField(Transaction transaction, String field, String text) {
+    return transaction.putResolved(RecordKey.ofHousehold(field), Body.ofText(text));
   }
 }

@@ -82,6 +82,30 @@ class RelayedHouseholdTest {
   }
 
   @Test
+  void earlierTokenOfARelayStaysInUseUntilItIsRemoved() throws IOException {
+    RelayUrl first = startRelay("relay", false);
+    nas.getRouteSettings().addRelay(first);
+    waitUntil("the registration", () -> listStates(nas).equals(List.of(State.REGISTERED)));
+    Node away = joinNode("laptop");
+    assertSyncs(away);
+    away.close();
+
+    RelayUrl second = new RelayHome(root.resolve("relay")).createInvitation(first.address());
+    nas.getRouteSettings().addRelay(second);
+    Node laptop = startNode("laptop");
+    assertSyncs(laptop);
+    waitUntil("the laptop has both URLs", () -> listUrls(laptop).equals(List.of(second, first)));
+
+    nas.getRouteSettings().removeRelay(first.encode());
+    assertRefused(
+        ErrorCode.NOT_FOUND,
+        "no such relay",
+        () -> nas.getRouteSettings().removeRelay(first.encode()));
+    waitUntil("the laptop has one URL", () -> listUrls(laptop).equals(List.of(second)));
+    assertSyncs(laptop);
+  }
+
+  @Test
   void relaysThatForwardNothingGiveWayToOneThatWorks() throws IOException {
     for (int index = 0; index < 3; index++) {
       nas.getRouteSettings().addRelay(startRelay("relay" + index, index > 0));
@@ -164,6 +188,10 @@ class RelayedHouseholdTest {
 
   private static List<State> listStates(Node node) {
     return node.getRouteSettings().listRelays().stream().map(relay -> relay.state()).toList();
+  }
+
+  private static List<RelayUrl> listUrls(Node node) {
+    return node.getRouteSettings().listRelays().stream().map(relay -> relay.url()).toList();
   }
 
   private Node joinNode(String name) {

@@ -138,7 +138,10 @@ final class RelayCommand {
 
   @Command(name = "remove", description = "Make the household stop using a relay.")
   void removeRelay(
-      @Parameters(paramLabel = "URL", description = "Its URL or its HOST:PORT.") String url) {
+      @Parameters(
+              paramLabel = "URL",
+              description = "One of its URLs, or its HOST:PORT for all of them.")
+          String url) {
     context.printResult(
         context.getClient().sendRequest(new ApiRequest("DELETE", PATH).withParameter("url", url)),
         "Removed the relay.");

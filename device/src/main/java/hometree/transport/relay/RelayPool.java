@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,7 +115,9 @@ public final class RelayPool {
     clients.forEach((url, client) -> {
       Registration registration = client.findRegistration();
       if (registration != null) {
-        devices.put(new Route.Relayed(url.address()), registration.getDevices());
+        devices
+            .computeIfAbsent(new Route.Relayed(url.address()), _ -> new HashSet<>())
+            .addAll(registration.getDevices());
       }
     });
     return devices;
@@ -122,8 +126,7 @@ public final class RelayPool {
   /** Returns a socket that {@code relay} will splice to {@code device}. */
   public MeteredSocket connect(Route.Relayed relay, DeviceId device, SocketRegistry scope)
       throws IOException {
-    return findClient(relay)
-        .map(RelayClient::findRegistration)
+    return findRegistration(relay, device)
         .orElseThrow(() -> new IOException("not registered with relay " + relay.address()))
         .connect(device, scope);
   }
@@ -141,15 +144,16 @@ public final class RelayPool {
 
   /** Never blocks. */
   public void sendProbe(Route.Relayed relay, DeviceId device, long sentNanos) {
-    findClient(relay)
-        .map(RelayClient::findRegistration)
+    findRegistration(relay, device)
         .ifPresent(
             current -> current.sendMessage(new RelayMessage.Probe(device, false, sentNanos)));
   }
 
   /** Ends the registration with {@code relay} unless it still forwards. Never blocks. */
   public void requestTest(Route.Relayed relay) {
-    findClient(relay).ifPresent(RelayClient::requestTest);
+    streamClients(relay)
+        .filter(client -> client.findRegistration() != null)
+        .forEach(RelayClient::requestTest);
   }
 
   /** Tests every registration and retries the others at once. */
@@ -160,12 +164,17 @@ public final class RelayPool {
     }
   }
 
-  private Optional<RelayClient> findClient(Route.Relayed relay) {
-    return clients.entrySet().stream()
-        .filter(entry -> entry.getKey().address().equals(relay.address()))
-        .map(Map.Entry::getValue)
-        .filter(client -> client.findRegistration() != null)
-        .findAny();
+  /** Returns a registration with {@code relay}, preferably under a token that the device has. */
+  private Optional<Registration> findRegistration(Route.Relayed relay, DeviceId device) {
+    return streamClients(relay)
+        .flatMap(client -> Stream.ofNullable(client.findRegistration()))
+        .min(Comparator.comparing(registration -> !registration.getDevices().contains(device)));
+  }
+
+  private Stream<RelayClient> streamClients(Route.Relayed relay) {
+    return rankedRelays.stream()
+        .filter(url -> url.address().equals(relay.address()))
+        .flatMap(url -> Stream.ofNullable(clients.get(url)));
   }
 
   private RelayStatus getStatus(RelayUrl url) {

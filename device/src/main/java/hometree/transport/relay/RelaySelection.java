@@ -9,8 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Chooses a household's relays by rendezvous hashing, so that its devices meet without a
@@ -32,15 +34,19 @@ final class RelaySelection {
 
   private RelaySelection() {}
 
+  /** Returns the first URL of each relay by rank, and then the further ones. */
   static List<RelayUrl> rankRelays(DeviceId household, Collection<RelayUrl> relays) {
+    List<RelayUrl> firstUrls = groupByKey(relays).stream().map(List::getFirst).toList();
     return relays.stream()
-        .sorted(Comparator.comparingLong(relay -> computeWeight(household, relay)))
+        .sorted(
+            Comparator.comparing((RelayUrl relay) -> !firstUrls.contains(relay))
+                .thenComparingLong(relay -> computeWeight(household, relay)))
         .toList();
   }
 
   /**
    * Returns the relays to keep trying: all up to the second that has not failed, and those after it
-   * that are in use until two before them are stable.
+   * that are in use until two before them are stable. A relay counts once, with all its tokens.
    *
    * @param states those of the relays that were selected last time
    */
@@ -48,16 +54,24 @@ final class RelaySelection {
     List<RelayUrl> selection = new ArrayList<>();
     int workingCount = 0;
     int stableCount = 0;
-    for (RelayUrl relay : rankedRelays) {
-      State state = states.getOrDefault(relay, State.CONNECTING);
-      boolean isInUse = state == State.REGISTERED || state == State.STABLE;
+    for (List<RelayUrl> urls : groupByKey(rankedRelays)) {
+      List<State> urlStates =
+          urls.stream().map(url -> states.getOrDefault(url, State.CONNECTING)).toList();
+      boolean isStable = urlStates.contains(State.STABLE);
+      boolean isInUse = isStable || urlStates.contains(State.REGISTERED);
       if (workingCount < REGISTRATION_COUNT || (isInUse && stableCount < REGISTRATION_COUNT)) {
-        selection.add(relay);
-        workingCount += state == State.FAILED ? 0 : 1;
-        stableCount += state == State.STABLE ? 1 : 0;
+        selection.addAll(urls);
+        workingCount += urlStates.stream().allMatch(State.FAILED::equals) ? 0 : 1;
+        stableCount += isStable ? 1 : 0;
       }
     }
     return selection;
+  }
+
+  private static Collection<List<RelayUrl>> groupByKey(Collection<RelayUrl> relays) {
+    return relays.stream()
+        .collect(Collectors.groupingBy(RelayUrl::key, LinkedHashMap::new, Collectors.toList()))
+        .values();
   }
 
   private static long computeWeight(DeviceId household, RelayUrl relay) {
