@@ -1,17 +1,22 @@
 package hometree.scan;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ExcludedDirectory;
+import hometree.scan.record.Records;
 import hometree.store.KeyValueStore;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -149,6 +154,76 @@ class ExcludedDirectoryTest extends ScanTestBase {
   }
 
   @Test
+  void directoryThatWasCopiedAndDeletedStaysExcluded() throws IOException {
+    volume = attachFiles("Private/a", "Private/b", "archive/c").id();
+    excludeDirectory("Private");
+    laptop.close();
+    copyDirectory("Private", "archive/Moved");
+    deleteTree(disk.resolve("Private"));
+
+    laptop.start();
+    laptop.rescan();
+    assertThat(listPaths()).containsExactlyInAnyOrder("archive", "archive/c");
+  }
+
+  @Test
+  void sharedCopyStaysSharedWhenTheOriginalIsRenamedOrDeleted() throws IOException {
+    writeFile("Private/a", "secret");
+    copyDirectory("Private", "Copy");
+    volume = attachFiles().id();
+    excludeDirectory("Private");
+
+    moveEntry("Private", "Renamed");
+    laptop.rescan();
+    assertThat(listPaths()).containsExactlyInAnyOrder("Copy", "Copy/a");
+
+    deleteTree(disk.resolve("Renamed"));
+    writeFile("Other/a", "public");
+    setModifiedMillis(
+        "Other/a", Files.getLastModifiedTime(disk.resolve("Copy/a")).toMillis() - 60_000);
+    laptop.rescan();
+    assertThat(listPaths()).containsExactlyInAnyOrder("Copy", "Copy/a", "Other", "Other/a");
+  }
+
+  @Test
+  void listOnADiskWithBirthTimesNamesNoFile() throws IOException {
+    volume = attachFiles("Private/diagnosis").id();
+    excludeDirectory("Private");
+
+    assertThat(Files.readString(disk.resolve(".hometree/excluded"), ISO_8859_1))
+        .contains("Private")
+        .doesNotContain("diagnosis");
+  }
+
+  @Test
+  void listOfAnotherVolumeThatIsCopiedIntoTheRootExcludesNothing() throws IOException {
+    Id original = attachFiles("2020/a").id();
+    Path mirror = Files.createDirectories(disk.resolveSibling("mirror/2020")).getParent();
+    volume = laptop.addVolume(mirror, "mirror", false).id();
+    excludeDirectory("2020");
+
+    Files.copy(mirror.resolve(".hometree/excluded"), disk.resolve(".hometree/excluded"));
+    laptop.rescan();
+    assertThat(listPaths()).containsExactlyInAnyOrder("2020", "2020/a");
+    assertThat(ExcludedDirectory.listAll(laptop.replica.getSnapshot(), original)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"disk", "other"})
+  void diskWithoutItsListKeepsTheExclusionAtAnotherMountPoint(String name) throws IOException {
+    volume = attachFiles("Private/a", "shared").id();
+    excludeDirectory("Private");
+    laptop.volumes.removeVolume("disk");
+    laptop.close();
+    deleteTree(disk.resolve(".hometree"));
+    Path root = unplugDisk();
+
+    laptop.start();
+    volume = laptop.addVolume(root, name, false).id();
+    assertThat(Records.listChildRows(laptop.replica.getSnapshot(), volume).size()).isOne();
+  }
+
+  @Test
   void damagedListStopsTheScan() throws IOException {
     volume = attachFiles("Private/a").id();
     excludeDirectory("Private");
@@ -172,6 +247,15 @@ class ExcludedDirectoryTest extends ScanTestBase {
                 status.changedMillis(),
                 false,
                 status.placeholder());
+  }
+
+  private void copyDirectory(String source, String target) throws IOException {
+    Path copy = Files.createDirectory(disk.resolve(target));
+    try (Stream<Path> files = Files.list(disk.resolve(source))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
   }
 
   private void excludeDirectory(String path) {

@@ -7,6 +7,7 @@ import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ExclusionList;
+import hometree.scan.ignore.IgnoreFile;
 import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.record.Directory;
 import hometree.scan.record.PathResolver;
@@ -43,6 +44,11 @@ public final class PassScheduler implements Pass.PendingChanges {
   private Pass.@Nullable Kind requestedKind;
   private CompletableFuture<Boolean> requestedCompletion = new CompletableFuture<>();
 
+  /** The requests whose full pass has left out entries because a relaxation was pending. */
+  private final List<CompletableFuture<Boolean>> delayedCompletions = new ArrayList<>();
+
+  private long relaxationCount;
+
   /** Precedes the requested full pass. */
   private @Nullable SizeAndTimeSearch search;
 
@@ -71,6 +77,7 @@ public final class PassScheduler implements Pass.PendingChanges {
             () -> new AttachmentRecords(context.replica()).listRoots(attachment.volume()),
             new ExclusionList(
                 context.replica(), attachment.volume(), attachment.root(), context.fileSystem()),
+            new RecordedEntries(context),
             attachment.options(),
             stateDirectory,
             () -> ManagedFlag.isManaged(context.getSnapshot(), attachment.volume()),
@@ -87,6 +94,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     return passes.isEmpty()
         && requestedKind == null
         && unmatchedMoves.isEmpty()
+        && rules.getRelaxations().isEmpty()
         && dirtyPaths.isEmpty();
   }
 
@@ -141,8 +149,9 @@ public final class PassScheduler implements Pass.PendingChanges {
   /** Does the next step of every pass, and returns whether more can be done at once. */
   public boolean advance() {
     context.assumedSaves().correctSavesIfDue(context);
+    boolean isBusy = advanceRelaxations();
     startDuePasses();
-    boolean isBusy = search != null;
+    isBusy |= search != null;
     for (int i = passes.size() - 1; i >= 0; i--) {
       Pass pass = passes.get(i);
       Pass.Progress progress = pass.advance(this);
@@ -184,12 +193,36 @@ public final class PassScheduler implements Pass.PendingChanges {
     unmatchedMoves.clear();
     search = null;
     requestedKind = null;
+    delayedCompletions.forEach(delayed -> delayed.complete(false));
+    delayedCompletions.clear();
     requestedCompletion.complete(false);
     requestedCompletion = new CompletableFuture<>();
     context.batch().discard();
     context.fileSystem().releaseRoot();
     context.watcher().stop();
     dirtyPaths.clear();
+  }
+
+  /**
+   * Examines again what the rules no longer leave out. Returns whether more can be done at once.
+   */
+  private boolean advanceRelaxations() {
+    boolean isBusy =
+        rules
+            .getRelaxations()
+            .advanceCounts(
+                context.environment().getMonotonicNanos(),
+                directory -> {
+                  relaxationCount++;
+                  dirtyPaths.onEntryChanged(directory.resolve(IgnoreFile.NAME));
+                });
+    if (!delayedCompletions.isEmpty() && rules.getRelaxations().isEmpty()) {
+      for (CompletableFuture<Boolean> delayed : delayedCompletions) {
+        var _ = requestFullPass(Pass.Kind.FULL).thenAccept(delayed::complete);
+      }
+      delayedCompletions.clear();
+    }
+    return isBusy;
   }
 
   private void startDuePasses() {
@@ -311,13 +344,23 @@ public final class PassScheduler implements Pass.PendingChanges {
     context.watcher().expireWatches();
     Pass pass = openPass(kind);
     pass.addTree(root);
-    var _ = pass.completion.thenAccept(requestedCompletion::complete);
+    CompletableFuture<Boolean> requested = requestedCompletion;
+    long startRelaxationCount = relaxationCount;
+    var _ =
+        pass.completion.thenAccept(finished -> {
+          if (finished
+              && (relaxationCount != startRelaxationCount || !rules.getRelaxations().isEmpty())) {
+            delayedCompletions.add(requested);
+          } else {
+            requested.complete(finished);
+          }
+        });
     requestedKind = null;
     requestedCompletion = new CompletableFuture<>();
   }
 
   private void finishPass(Pass pass) {
-    rules.saveExclusions();
+    rules.saveExclusions(pass.isFull && passes.size() == 1 && dirtyPaths.isEmpty());
     if (pass.isFull) {
       context.batch().commit();
       context.guard().recordFullPass();

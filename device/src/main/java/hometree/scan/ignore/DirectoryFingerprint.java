@@ -5,55 +5,100 @@ import hometree.codec.ByteWriter;
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.UnreadableEntriesException;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * Recognises a directory after a move: by its inode and birth time, or where the file system has no
- * birth times, by a sample of its files.
+ * Recognises a directory after a move: by its inode, or by a sample of its files where the inode
+ * proves nothing or the move was a copy and a deletion.
  *
  * @param path where it was last seen
  * @param identity its {@link FileStatus#identity} there
- * @param sample empty if {@code identity} is unique, or the directory had no file
+ * @param sample empty if the directory had no file
+ * @param hasUniqueIdentity its {@link FileStatus#hasUniqueIdentity}; false if unknown
+ * @param generation its {@link FileStatus#generation}
  */
-record DirectoryFingerprint(VolumePath path, long identity, List<SampledFile> sample) {
+record DirectoryFingerprint(
+    VolumePath path,
+    long identity,
+    List<SampledFile> sample,
+    boolean hasUniqueIdentity,
+    int generation) {
   private static final int MAX_SAMPLED_FILES = 7;
   private static final int MAX_LISTED_DIRECTORIES = 32;
+
+  /** FAT shifts mtimes with the time zone of the mount, and so by a multiple of this. */
+  private static final long TIME_ZONE_STEP_MILLIS = Duration.ofMinutes(15).toMillis();
 
   /** A file at {@code relativePath} below the directory. */
   record SampledFile(VolumePath relativePath, long size, long modifiedMillis) {}
 
-  /** Samples the oldest of the topmost files, which are the least likely to change. */
-  static DirectoryFingerprint readFrom(
-      VolumeFileSystem fileSystem, VolumePath path, FileStatus status) throws IOException {
-    List<SampledFile> files = new ArrayList<>();
-    List<VolumePath> directories = new ArrayList<>(List.of(VolumePath.ROOT));
-    for (int i = 0;
-        !status.hasUniqueIdentity()
-            && i < Math.min(directories.size(), MAX_LISTED_DIRECTORIES)
-            && files.size() < MAX_SAMPLED_FILES;
-        i++) {
-      VolumePath relativePath = directories.get(i);
-      fileSystem.listDirectory(
-          resolvePath(path, relativePath),
-          (name, child) -> {
-            if (child.isDirectory()) {
-              directories.add(relativePath.resolve(name));
-            } else if (child.type() == RecordType.FILE) {
-              files.add(
-                  new SampledFile(
-                      relativePath.resolve(name), child.size(), child.modifiedMillis()));
-            }
-          });
-    }
-    files.sort(Comparator.comparingLong(SampledFile::modifiedMillis));
+  /** What a comparison says about a candidate. */
+  enum Match {
+    DIFFERENT,
+    /** It may also be a copy, or have received the inode number in another mount. */
+    POSSIBLE,
+    SAME
+  }
+
+  DirectoryFingerprint(VolumePath path, long identity, List<SampledFile> sample) {
+    this(path, identity, sample, /* hasUniqueIdentity= */ false, /* generation= */ 0);
+  }
+
+  /** Returns the fingerprint of the directory at {@code newPath}, reusing a sample that fits. */
+  DirectoryFingerprint readUpdate(
+      VolumeFileSystem fileSystem, VolumePath newPath, FileStatus status) throws IOException {
+    List<SampledFile> files =
+        hasFiles(fileSystem, newPath, MAX_SAMPLED_FILES) ? sample : readSample(fileSystem, newPath);
+    // A move to another disk empties the directory before it removes it.
+    boolean keepsSample = files.isEmpty() && hasUniqueIdentity && hasSameInode(status);
     return new DirectoryFingerprint(
-        path, status.identity(), files.stream().limit(MAX_SAMPLED_FILES).toList());
+        newPath,
+        status.identity(),
+        keepsSample ? sample : files,
+        status.hasUniqueIdentity(),
+        status.generation());
+  }
+
+  /** Samples the oldest of the topmost files, which are the least likely to change. */
+  private static List<SampledFile> readSample(VolumeFileSystem fileSystem, VolumePath path)
+      throws IOException {
+    TreeSet<SampledFile> files =
+        new TreeSet<>(
+            Comparator.comparingLong(SampledFile::modifiedMillis)
+                .thenComparing(file -> file.relativePath.toString()));
+    List<VolumePath> directories = new ArrayList<>(List.of(VolumePath.ROOT));
+    for (int i = 0; i < directories.size() && files.size() < MAX_SAMPLED_FILES; i++) {
+      VolumePath relativePath = directories.get(i);
+      try {
+        fileSystem.listDirectory(
+            resolvePath(path, relativePath),
+            (name, child) -> {
+              if (child.isDirectory() && directories.size() < MAX_LISTED_DIRECTORIES) {
+                directories.add(relativePath.resolve(name));
+              } else if (child.type() == RecordType.FILE) {
+                files.add(
+                    new SampledFile(
+                        relativePath.resolve(name), child.size(), child.modifiedMillis()));
+                if (files.size() > MAX_SAMPLED_FILES) {
+                  files.pollLast();
+                }
+              }
+            });
+      } catch (AccessDeniedException | UnreadableEntriesException _) {
+        // The inode and the other files still identify a directory that is not fully readable.
+      }
+    }
+    return List.copyOf(files);
   }
 
   static DirectoryFingerprint decode(ByteReader reader) {
@@ -75,15 +120,53 @@ record DirectoryFingerprint(VolumePath path, long identity, List<SampledFile> sa
                     .writeLong(file.modifiedMillis));
   }
 
-  /** An inode number alone may have been reused, so one sampled file must confirm it. */
-  boolean matchesDirectory(VolumeFileSystem fileSystem, VolumePath candidate, FileStatus status) {
-    boolean hasSameInode = status.identity() == identity;
-    int requiredCount = hasSameInode ? Math.min(1, sample.size()) : sample.size() / 2 + 1;
-    return sample.stream()
-            .filter(file -> hasFile(fileSystem, candidate, file))
-            .limit(requiredCount)
-            .count()
-        == requiredCount;
+  /** Returns this fingerprint with the fields that {@link #encodeInodeTraitsTo} wrote. */
+  DirectoryFingerprint decodeInodeTraits(ByteReader reader) {
+    return new DirectoryFingerprint(path, identity, sample, reader.readBoolean(), reader.readInt());
+  }
+
+  void encodeInodeTraitsTo(ByteWriter writer) {
+    writer.writeBoolean(hasUniqueIdentity).writeInt(generation);
+  }
+
+  DirectoryFingerprint withPath(VolumePath newPath) {
+    return new DirectoryFingerprint(newPath, identity, sample, hasUniqueIdentity, generation);
+  }
+
+  /** Returns the form for a file that other users can read: no names, if the inode suffices. */
+  DirectoryFingerprint omitOptionalSample() {
+    return hasUniqueIdentity
+        ? new DirectoryFingerprint(path, identity, List.of(), hasUniqueIdentity, generation)
+        : this;
+  }
+
+  boolean hasSameInode(FileStatus status) {
+    return status.identity() == identity
+        && (generation == 0 || status.generation() == 0 || status.generation() == generation);
+  }
+
+  Match compareDirectory(VolumeFileSystem fileSystem, VolumePath candidate, FileStatus status) {
+    boolean hasSameInode = hasSameInode(status);
+    if (hasSameInode
+        && (status.hasUniqueIdentity() || (generation != 0 && status.generation() != 0))) {
+      return Match.SAME;
+    }
+    if (hasFiles(fileSystem, candidate, sample.size() / 2 + 1)) {
+      return hasUniqueIdentity ? Match.POSSIBLE : Match.SAME;
+    }
+    // An inode number alone may have been reused, so one sampled file must confirm it.
+    if (!hasSameInode || !hasFiles(fileSystem, candidate, Math.min(1, sample.size()))) {
+      return Match.DIFFERENT;
+    }
+    return status.hasTransientIdentity() ? Match.POSSIBLE : Match.SAME;
+  }
+
+  /** Returns whether the directory at {@link #path}, in exactly that letter case, can be it. */
+  boolean isInPlace(VolumeFileSystem fileSystem) {
+    FileStatus status = fileSystem.tryReadStatus(path);
+    return status != null
+        && compareDirectory(fileSystem, path, status) != Match.DIFFERENT
+        && StoredPaths.hasStoredSpelling(fileSystem, path.getParent());
   }
 
   static VolumePath readPath(ByteReader reader) {
@@ -94,11 +177,25 @@ record DirectoryFingerprint(VolumePath path, long identity, List<SampledFile> sa
     return writer.writeList(path.getNames(), (target, name) -> target.writeBytes(name.bytes()));
   }
 
-  /** The mtimes are not compared, because FAT shifts them with the time zone of the mount. */
-  private static boolean hasFile(
-      VolumeFileSystem fileSystem, VolumePath directory, SampledFile file) {
+  private boolean hasFiles(VolumeFileSystem fileSystem, VolumePath directory, int requiredCount) {
+    int missingCount = requiredCount;
+    for (int i = 0; missingCount > 0 && sample.size() - i >= missingCount; i++) {
+      missingCount -= hasFile(fileSystem, directory, sample.get(i)) ? 1 : 0;
+    }
+    return missingCount == 0;
+  }
+
+  /** Where a rename keeps the inode, only a copy needs the sample, and {@code mv} keeps mtimes. */
+  private boolean hasFile(VolumeFileSystem fileSystem, VolumePath directory, SampledFile file) {
     FileStatus status = fileSystem.tryReadStatus(resolvePath(directory, file.relativePath));
-    return status != null && status.size() == file.size;
+    if (status == null || status.size() != file.size) {
+      return false;
+    }
+    long shiftMillis =
+        Math.floorMod(status.modifiedMillis() - file.modifiedMillis, TIME_ZONE_STEP_MILLIS);
+    return !hasUniqueIdentity
+        || Math.min(shiftMillis, TIME_ZONE_STEP_MILLIS - shiftMillis)
+            <= FileStatus.FAT_MTIME_STEP_MILLIS;
   }
 
   private static VolumePath resolvePath(VolumePath directory, VolumePath relativePath) {

@@ -16,11 +16,13 @@ import hometree.replica.Transaction;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +41,8 @@ public record ExcludedDirectory(VolumePath path, long identity) {
    * Identifies the subdirectories at {@code paths}. A mistyped one must not stay shared, so it
    * throws.
    */
-  public static List<ExcludedDirectory> readAll(
-      VolumeFileSystem fileSystem, List<VolumePath> paths) {
+  public static List<ExcludedDirectory> readAll(VolumeFileSystem fileSystem, List<VolumePath> paths)
+      throws IOException {
     List<ExcludedDirectory> directories = new ArrayList<>();
     for (VolumePath path : paths) {
       FileStatus status = path.isRoot() ? null : fileSystem.tryReadStatus(path);
@@ -50,7 +52,7 @@ public record ExcludedDirectory(VolumePath path, long identity) {
             "cannot exclude \"%s\": expected the relative path of a directory in the volume"
                 .formatted(path));
       }
-      directories.add(of(path, status));
+      directories.add(of(StoredPaths.resolveSpelling(fileSystem, path), status));
     }
     return directories;
   }
@@ -90,6 +92,14 @@ public record ExcludedDirectory(VolumePath path, long identity) {
   static Id findRevision(ReplicaSnapshot snapshot, Id volume) {
     Revision winner = snapshot.findWinner(createKey(volume));
     return winner == null ? Id.NONE : winner.id();
+  }
+
+  /** Returns whether {@code revision} is a present or earlier one of the list of {@code volume}. */
+  static boolean hasRevision(ReplicaSnapshot snapshot, Id volume, Id revision) {
+    RecordState state = snapshot.findState(createKey(volume));
+    return state != null
+        && Stream.concat(state.leaves().stream(), state.history().stream())
+            .anyMatch(each -> each.id().equals(revision));
   }
 
   static ExcludedDirectory decode(ByteReader reader) {

@@ -11,6 +11,7 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.DirectoryFingerprint.Match;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,36 +43,75 @@ public final class ExclusionList {
   private static final int MAX_FINGERPRINTS_PER_DIRECTORY = 8;
 
   /** A directory that is excluded because it is, or took the path of, {@code directory}. */
-  record Target(ExcludedDirectory directory, DirectoryFingerprint fingerprint) {}
+  record Target(ExcludedDirectory directory, DirectoryFingerprint fingerprint) {
+    static Target of(ExcludedDirectory directory) {
+      return new Target(
+          directory, new DirectoryFingerprint(directory.path(), directory.identity(), List.of()));
+    }
+
+    static Target of(DirectoryFingerprint fingerprint) {
+      return new Target(toDirectory(fingerprint), fingerprint);
+    }
+
+    Target omitOptionalSample() {
+      return new Target(directory, fingerprint.omitOptionalSample());
+    }
+  }
 
   /** The entry {@code cause} excludes {@code current}, which is on the disk if {@code isFound}. */
   public record Location(ExcludedDirectory cause, ExcludedDirectory current, boolean isFound) {}
 
-  /** The stored form. {@code revision} is that of the volume's property, or {@link Id#NONE}. */
-  record Content(Id revision, List<Target> targets) {
-    static final Content EMPTY = new Content(Id.NONE, List.of());
+  /**
+   * The stored form.
+   *
+   * @param volume whose list it is; {@link Id#NONE} in the form of the earlier release
+   * @param revision that of the volume's property, or {@link Id#NONE}
+   */
+  record Content(Id volume, Id revision, List<Target> targets) {
+    static final Content EMPTY = new Content(Id.NONE, Id.NONE, List.of());
 
     static Content decode(byte @Nullable [] bytes) {
       if (bytes == null) {
         return EMPTY;
       }
       ByteReader reader = ByteReader.ofChecksummed(bytes);
-      return new Content(
-          reader.readId(),
+      Id revision = reader.readId();
+      List<Target> targets =
           reader.readList(source ->
-              new Target(ExcludedDirectory.decode(source), DirectoryFingerprint.decode(source))));
+              new Target(ExcludedDirectory.decode(source), DirectoryFingerprint.decode(source)));
+      if (!reader.hasRemaining()) {
+        return new Content(Id.NONE, revision, targets);
+      }
+      Id volume = reader.readId();
+      List<Target> completed = new ArrayList<>();
+      for (Target target : targets) {
+        completed.add(new Target(target.directory, target.fingerprint.decodeInodeTraits(reader)));
+      }
+      return new Content(volume, revision, completed);
     }
 
+    /** The fields after the list come last because the earlier release then ignores them. */
     byte[] encode() {
-      return new ByteWriter()
-          .writeId(revision)
-          .writeList(
-              targets,
-              (writer, target) -> {
-                target.directory.encodeTo(writer);
-                target.fingerprint.encodeTo(writer);
-              })
-          .toChecksummedArray();
+      ByteWriter writer =
+          new ByteWriter()
+              .writeId(revision)
+              .writeList(
+                  targets,
+                  (item, target) -> {
+                    target.directory.encodeTo(item);
+                    target.fingerprint.encodeTo(item);
+                  })
+              .writeId(volume);
+      targets.forEach(target -> target.fingerprint.encodeInodeTraitsTo(writer));
+      return writer.toChecksummedArray();
+    }
+
+    Content withTargets(List<Target> newTargets) {
+      return new Content(volume, revision, newTargets);
+    }
+
+    Content omitOptionalSamples() {
+      return withTargets(targets.stream().map(Target::omitOptionalSample).distinct().toList());
     }
   }
 
@@ -92,7 +131,7 @@ public final class ExclusionList {
   }
 
   /** Makes the volume's property and the file on the disk agree. Precedes each full pass. */
-  synchronized void reconcileWithDisk() throws IOException {
+  synchronized void reconcileWithDisk(boolean isNewVolume) throws IOException {
     Content stored = loadContent();
     content = stored;
     List<ExcludedDirectory> lost = listLostDirectories(stored, replica.getSnapshot());
@@ -100,20 +139,24 @@ public final class ExclusionList {
       replica.write(transaction ->
           ExcludedDirectory.updateAll(transaction, volume, current -> current.addAll(lost)));
     }
-    // Another disk may be mounted where the other volume was, so the fingerprints must match.
-    for (InheritedList list : local.listOtherLists()) {
-      inheritTargets(list, this::isInPlace);
+    EarlierVolumes earlier = new EarlierVolumes(replica.getSnapshot(), volume, fileSystem, local);
+    Content inRoot = decodeFile(readFile(), "");
+    if (!isOwn(inRoot)) {
+      inheritTargets(earlier.selectFromRoot(inRoot, isNewVolume));
     }
+    earlier.listInheritedLists(isNewVolume).forEach(this::inheritTargets);
     for (var file : fileSystem.readFilesAboveRoot(FILE_NAME, MAX_FILE_BYTES).entrySet()) {
       List<FileName> root = file.getKey().getNames();
       Content other = decodeFile(file.getValue(), "../".repeat(root.size()));
-      inheritTargets(InheritedList.rebaseContent(other, List.of(), root), _ -> true);
+      inheritTargets(InheritedList.rebaseContent(other, List.of(), root));
     }
     inheritNestedLists();
     ReplicaSnapshot snapshot = replica.getSnapshot();
     saveContent(
         new Content(
-            ExcludedDirectory.findRevision(snapshot, volume), listTargets(getContent(), snapshot)));
+            volume,
+            ExcludedDirectory.findRevision(snapshot, volume),
+            listTargets(getContent(), snapshot)));
     writeFile();
   }
 
@@ -134,14 +177,13 @@ public final class ExclusionList {
   /** Adopts the lists that a pass has found in the roots of earlier volumes below this one's. */
   synchronized void inheritNestedLists() {
     for (InheritedList list : List.copyOf(nestedLists)) {
-      inheritTargets(list, _ -> true);
+      inheritTargets(list);
       nestedLists.remove(list);
     }
   }
 
-  private void inheritTargets(InheritedList list, Predicate<Target> filter) {
-    List<Target> targets =
-        list.listNewTargets(replica.getStore(), volume).stream().filter(filter).toList();
+  private void inheritTargets(InheritedList list) {
+    List<Target> targets = list.listNewTargets(replica.getStore(), volume);
     if (targets.isEmpty()) {
       return;
     }
@@ -155,7 +197,8 @@ public final class ExclusionList {
         });
     List<Target> known = Objects.requireNonNull(content).targets;
     saveContent(
-        new Content(revision, Stream.concat(known.stream(), targets.stream()).distinct().toList()));
+        new Content(
+            volume, revision, Stream.concat(known.stream(), targets.stream()).distinct().toList()));
   }
 
   private static ExcludedDirectory toDirectory(DirectoryFingerprint fingerprint) {
@@ -163,20 +206,23 @@ public final class ExclusionList {
   }
 
   /** Returns the test of directories for one listing of the volume's root and what lies below. */
-  Matcher createMatcher() throws IOException {
-    return createMatcher(listTargets(getContent(), replica.getSnapshot()));
+  Matcher createMatcher(SharedEntries shared) throws IOException {
+    return createMatcher(shared, listTargets(getContent(), replica.getSnapshot()));
   }
 
-  private Matcher createMatcher(List<Target> targets) {
-    return new Matcher(targets, targets.stream().filter(target -> !isInPlace(target)).toList());
+  private Matcher createMatcher(SharedEntries shared, List<Target> targets) {
+    return new Matcher(
+        shared, targets, targets.stream().filter(target -> !isInPlace(target)).toList());
   }
 
   /** Only a target that has left its path is searched for, so a copy of it stays shared. */
   final class Matcher {
+    private final SharedEntries shared;
     private final List<Target> targets;
     private final List<Target> movedTargets;
 
-    private Matcher(List<Target> targets, List<Target> movedTargets) {
+    private Matcher(SharedEntries shared, List<Target> targets, List<Target> movedTargets) {
+      this.shared = shared;
       this.targets = targets;
       this.movedTargets = movedTargets;
     }
@@ -193,14 +239,15 @@ public final class ExclusionList {
       List<Target> added = list.listNewTargets(replica.getStore(), volume);
       if (added.isEmpty()) {
         // The list may have been inherited since this matcher was created.
-        return list.targets().isEmpty() ? this : addTargets(createMatcher().targets);
+        return list.targets().isEmpty() ? this : addTargets(createMatcher(shared).targets);
       }
       nestedLists.add(list);
       return addTargets(added);
     }
 
     private Matcher addTargets(List<Target> added) {
-      return createMatcher(Stream.concat(targets.stream(), added.stream()).distinct().toList());
+      return createMatcher(
+          shared, Stream.concat(targets.stream(), added.stream()).distinct().toList());
     }
 
     boolean isExcluded(VolumePath path) {
@@ -209,19 +256,51 @@ public final class ExclusionList {
       for (Target target : targets) {
         boolean isAtPath =
             path.equals(target.directory.path()) || path.equals(target.fingerprint.path());
-        // The directory may also have moved since this matcher was created.
-        boolean isSame =
-            status != null
-                && (isAtPath
-                    || movedTargets.contains(target)
-                    || (status.identity() == target.fingerprint.identity() && !isInPlace(target)))
-                && target.fingerprint.matchesDirectory(fileSystem, path, status);
-        if (status != null && status.isDirectory() && (isSame || isAtPath)) {
+        Match match =
+            status != null && (isAtPath || mayHaveMoved(target, status))
+                ? target.fingerprint.compareDirectory(fileSystem, path, status)
+                : Match.DIFFERENT;
+        // In doubt the directory is not shared, unless the tree had it beside the excluded one.
+        boolean isTarget =
+            isAtPath
+                || match == Match.SAME
+                || (match == Match.POSSIBLE && !shared.listsDirectory(path));
+        if (status != null && status.isDirectory() && isTarget) {
+          boolean isSame =
+              match == Match.SAME
+                  || (isAtPath
+                      && match == Match.POSSIBLE
+                      && target.fingerprint.hasSameInode(status));
           updateFingerprint(target, isSame, path, status);
         }
-        isExcluded |= isSame || isAtPath;
+        isExcluded |= isTarget;
       }
       return isExcluded;
+    }
+
+    /** Returns whether the new directory {@code path} may be where a target is being moved to. */
+    boolean mayReceiveTarget(VolumePath path, PendingRelaxations relaxations) {
+      for (Target target : targets) {
+        VolumePath source = target.fingerprint.path();
+        FileStatus status =
+            source.getName().equals(path.getName()) ? fileSystem.tryReadStatus(path) : null;
+        FileStatus original = status == null ? null : fileSystem.tryReadStatus(source);
+        if (status != null
+            && original != null
+            && status.mountId() != original.mountId()
+            && !shared.hasRecord(path, status)
+            && relaxations.mayBeMoving(source, path, status)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** The directory may have moved since this matcher was created, or have a second path. */
+    private boolean mayHaveMoved(Target target, FileStatus candidate) {
+      return movedTargets.contains(target)
+          || (target.fingerprint.hasSameInode(candidate)
+              && (candidate.hasUniqueIdentity() || !isInPlace(target)));
     }
   }
 
@@ -230,7 +309,7 @@ public final class ExclusionList {
     try {
       Content current = getContent();
       Target updated =
-          new Target(target.directory, DirectoryFingerprint.readFrom(fileSystem, path, status));
+          new Target(target.directory, target.fingerprint.readUpdate(fileSystem, path, status));
       List<Target> targets = new ArrayList<>(listTargets(current, replica.getSnapshot()));
       // Otherwise the directory has been included again.
       if (targets.stream().anyMatch(other -> other.directory.equals(target.directory))) {
@@ -246,7 +325,7 @@ public final class ExclusionList {
               related.stream().filter(other -> !isInPlace(other)).findFirst().orElse(null));
         }
         if (!targets.containsAll(current.targets) || !current.targets.containsAll(targets)) {
-          saveContent(new Content(current.revision, List.copyOf(targets)));
+          saveContent(current.withTargets(List.copyOf(targets)));
         }
       }
     } catch (IOException e) {
@@ -254,10 +333,33 @@ public final class ExclusionList {
     }
   }
 
+  /**
+   * Drops the inode numbers of an earlier mount, which would match unrelated directories. For the
+   * end of a full pass, which has then found no directory for them.
+   */
+  synchronized void expireTransientInodes() {
+    Content current = Objects.requireNonNull(content);
+    List<Target> targets = new ArrayList<>(current.targets);
+    for (Target target : current.targets) {
+      VolumePath path = target.fingerprint.path();
+      FileStatus parent =
+          target.fingerprint.sample().isEmpty() && !target.fingerprint.hasUniqueIdentity()
+              ? fileSystem.tryReadStatus(path.getParent())
+              : null;
+      if (parent != null && parent.hasTransientIdentity() && !isInPlace(target)) {
+        targets.remove(target);
+        if (targets.stream().noneMatch(other -> other.directory.equals(target.directory))) {
+          targets.add(new Target(target.directory, new DirectoryFingerprint(path, 0, List.of())));
+        }
+      }
+    }
+    if (!Set.copyOf(targets).equals(Set.copyOf(current.targets))) {
+      saveContent(current.withTargets(List.copyOf(targets)));
+    }
+  }
+
   private boolean isInPlace(Target target) {
-    VolumePath path = target.fingerprint.path();
-    FileStatus status = fileSystem.tryReadStatus(path);
-    return status != null && target.fingerprint.matchesDirectory(fileSystem, path, status);
+    return target.fingerprint.isInPlace(fileSystem);
   }
 
   private List<Target> listTargets(Content stored, ReplicaSnapshot snapshot) {
@@ -268,12 +370,7 @@ public final class ExclusionList {
         .flatMap(directory -> {
           List<Target> known =
               stored.targets.stream().filter(target -> target.directory.equals(directory)).toList();
-          return known.isEmpty()
-              ? Stream.of(
-                  new Target(
-                      directory,
-                      new DirectoryFingerprint(directory.path(), directory.identity(), List.of())))
-              : known.stream();
+          return known.isEmpty() ? Stream.of(Target.of(directory)) : known.stream();
         })
         .toList();
   }
@@ -299,15 +396,28 @@ public final class ExclusionList {
   }
 
   private Content loadContent() throws IOException {
-    Content onDisk = decodeFile(readFile(), "");
+    Content inRoot = decodeFile(readFile(), "");
+    Content onDisk = isOwn(inRoot) ? inRoot : Content.EMPTY;
     List<ExcludedDirectory> recorded = ExcludedDirectory.listAll(replica.getSnapshot(), volume);
-    return new Content(
-        onDisk.revision,
-        Stream.concat(
-                onDisk.targets.stream(),
-                local.readTargets().stream().filter(target -> recorded.contains(target.directory)))
-            .distinct()
-            .toList());
+    List<Target> localTargets =
+        local.readTargets().stream().filter(target -> recorded.contains(target.directory)).toList();
+    List<Target> targets = new ArrayList<>(onDisk.targets);
+    targets.removeAll(localTargets.stream().map(Target::omitOptionalSample).toList());
+    targets.addAll(localTargets);
+    return new Content(volume, onDisk.revision, targets.stream().distinct().toList());
+  }
+
+  /** Every copying program copies the file. That of the earlier release has only its revision. */
+  private boolean isOwn(Content inRoot) {
+    if (!inRoot.volume.isNone()) {
+      return inRoot.volume.equals(volume);
+    }
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    return inRoot.revision.isNone()
+        || snapshot.getHousehold().volumes().keySet().stream()
+            .noneMatch(other ->
+                !other.equals(volume)
+                    && ExcludedDirectory.hasRevision(snapshot, other, inRoot.revision));
   }
 
   private static Content decodeFile(byte @Nullable [] bytes, String pathPrefix) throws IOException {
@@ -333,7 +443,7 @@ public final class ExclusionList {
 
   private void saveContent(Content next) {
     content = next;
-    if (next.equals(Content.EMPTY)) {
+    if (next.revision.isNone() && next.targets.isEmpty()) {
       return;
     }
     local.submitContent(next);
@@ -344,7 +454,7 @@ public final class ExclusionList {
   synchronized void writeFile() {
     try {
       if (hasUnwrittenContent) {
-        byte[] bytes = getContent().encode();
+        byte[] bytes = getContent().omitOptionalSamples().encode();
         if (!Arrays.equals(bytes, readFile())) {
           fileSystem.getMetadataFiles().replaceFile(FILE_NAME, output -> output.write(bytes));
         }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which entries of a volume are left out. Each answer is derived from what the disk has now, so no
- * move of a directory can outdate it. Thread-safe.
+ * move of a directory can outdate it, and from the {@link PendingRelaxations}. Thread-safe.
  */
 public final class IgnoreRules {
   static final FileName MARKER_DIRECTORY = FileName.of(VolumeFileSystem.MARKER_DIRECTORY);
@@ -45,6 +45,8 @@ public final class IgnoreRules {
   final List<String> rootNames = new ArrayList<>();
 
   final ExclusionList exclusions;
+  final SharedEntries sharedEntries;
+  final PendingRelaxations relaxations;
 
   private final Supplier<List<List<String>>> listKnownRoots;
   private final VolumeFileSystem fileSystem;
@@ -65,6 +67,7 @@ public final class IgnoreRules {
       Path root,
       Supplier<List<List<String>>> listKnownRoots,
       ExclusionList exclusions,
+      SharedEntries sharedEntries,
       IgnoreOptions options,
       @Nullable VolumePath stateDirectory,
       BooleanSupplier isManaged,
@@ -73,11 +76,13 @@ public final class IgnoreRules {
     this.fileSystem = fileSystem;
     this.listKnownRoots = listKnownRoots;
     this.exclusions = exclusions;
+    this.sharedEntries = sharedEntries;
     this.options = options;
     this.stateDirectory = stateDirectory;
     this.isManaged = isManaged;
     this.report = report;
     this.ignoreFileVersion = ignoreFileVersion;
+    relaxations = new PendingRelaxations(fileSystem);
     defaults = DefaultPatterns.listEnabled(options);
     root.forEach(name -> rootNames.add(Names.foldText(name.toString())));
   }
@@ -96,17 +101,27 @@ public final class IgnoreRules {
     parsedFiles.clear();
     isRootInHometreeMount = findMountKind(VolumePath.ROOT) == VolumeMount.Kind.HOMETREE;
     try {
-      exclusions.reconcileWithDisk();
+      exclusions.reconcileWithDisk(sharedEntries.isEmpty());
       rootPatterns = loadScope(VolumePath.ROOT).listOwnPatterns();
     } catch (IOException e) {
       throw new ScanStoppedException(describeFailure(e), e);
     }
   }
 
-  /** Stores on the disk where the pass has found the excluded directories. */
-  public void saveExclusions() {
+  /**
+   * Stores on the disk where the pass has found the excluded directories. {@code isComplete} says
+   * that it has covered the volume, and that no change is left to examine.
+   */
+  public void saveExclusions(boolean isComplete) {
     exclusions.inheritNestedLists();
+    if (isComplete) {
+      exclusions.expireTransientInodes();
+    }
     exclusions.writeFile();
+  }
+
+  public PendingRelaxations getRelaxations() {
+    return relaxations;
   }
 
   /** Returns the default patterns in effect, then those of the root's ignore file. */
@@ -194,6 +209,7 @@ public final class IgnoreRules {
             root,
             listKnownRoots,
             exclusions,
+            sharedEntries,
             defaultOptions,
             stateDirectory,
             isManaged,
@@ -232,11 +248,17 @@ public final class IgnoreRules {
     return mount == null ? VolumeMount.Kind.LOCAL : mount.kind();
   }
 
-  /** Returns the ignore file of the directory of {@code traits}, or null if it has none. */
-  @Nullable IgnoreFile loadIgnoreFile(DirectoryTraits traits, Supplier<LineCorrector> corrector)
-      throws IOException {
-    VolumePath path = traits.path().resolve(IgnoreFile.NAME);
-    String text = traits.candidateNames().contains(IgnoreFile.NAME) ? readText(traits, path) : "";
+  /** Returns the text of the ignore file of the directory of {@code traits}; empty without one. */
+  String readIgnoreText(DirectoryTraits traits) throws IOException {
+    return traits.candidateNames().contains(IgnoreFile.NAME)
+        ? readText(traits, traits.path().resolve(IgnoreFile.NAME))
+        : "";
+  }
+
+  /** Returns the ignore file of {@code directory}, or null if {@code text} is empty. */
+  @Nullable IgnoreFile parseIgnoreFile(
+      VolumePath directory, String text, Supplier<LineCorrector> corrector) {
+    VolumePath path = directory.resolve(IgnoreFile.NAME);
     ParsedFile parsed = parsedFiles.get(path);
     if (parsed != null && parsed.text().equals(text)) {
       return parsed.file();

@@ -8,11 +8,13 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreFile.Verdict;
+import hometree.scan.ignore.PendingRelaxations.Kind;
 import hometree.scan.status.IgnoreReason;
 import hometree.tree.column.Names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ public final class IgnoreScope {
   private final @Nullable IgnoreReason contentReason;
   private final @Nullable IgnoreFile file;
 
+  /** Whether {@link #file} is no longer on the disk, so that its {@code !} lines have ended. */
+  private final boolean isFileDeleted;
+
   /** Computed on first use, because it can take a system call for each signature name. */
   private volatile @Nullable Boolean isHome;
 
@@ -48,14 +53,25 @@ public final class IgnoreScope {
     names = parent == null ? rules.rootNames : parent.resolveNames(traits.path().getName());
     exclusions =
         parent == null
-            ? rules.exclusions.createMatcher()
+            ? rules.exclusions.createMatcher(rules.sharedEntries)
             : parent.exclusions.enterDirectory(traits);
-    isStateDirectory = traits.isStateDirectory();
-    contentReason = classifyContent(rules, traits, names);
+    isStateDirectory = applyTrait(Kind.STATE_DIRECTORY, traits.isStateDirectory());
+    contentReason =
+        rules.relaxations.applyRestriction(
+            traits.path(),
+            Kind.CONTENT_REASON,
+            IgnoreReason.class,
+            classifyContent(rules, traits, names));
+    String storedText = rules.readIgnoreText(traits);
+    isFileDeleted = storedText.isEmpty();
+    String text =
+        rules.relaxations.applyRestriction(
+            traits.path(), Kind.IGNORE_FILE, String.class, isFileDeleted ? null : storedText);
     List<String> directoryNames = names;
     file =
-        rules.loadIgnoreFile(
-            traits,
+        rules.parseIgnoreFile(
+            traits.path(),
+            Objects.requireNonNullElse(text, ""),
             () ->
                 new LineCorrector(
                     directoryNames,
@@ -84,7 +100,7 @@ public final class IgnoreScope {
         || traits.holdsApiAddress(name)) {
       return HOMETREE;
     }
-    if (isDirectory && exclusions.isExcluded(directory.resolve(name))) {
+    if (isDirectory && isExcluded(directory.resolve(name))) {
       return IgnoreReason.EXCLUDED;
     }
     return switch (matchIgnoreFiles(name, isDirectory)) {
@@ -97,13 +113,25 @@ public final class IgnoreScope {
     };
   }
 
+  private boolean isExcluded(VolumePath directory) {
+    return exclusions.isExcluded(directory)
+        || exclusions.mayReceiveTarget(directory, rules.relaxations);
+  }
+
+  /** Returns whether the directory has the trait {@code kind}, or has just lost it. */
+  private boolean applyTrait(Kind kind, boolean isPresent) {
+    return rules.relaxations.applyRestriction(
+            traits.path(), kind, Boolean.class, isPresent ? true : null)
+        != null;
+  }
+
   private Verdict matchIgnoreFiles(FileName name, boolean isDirectory) {
     for (IgnoreScope scope = this; scope != null; scope = scope.parent) {
       if (scope.file != null && (isDirectory || scope.file.mayMatchFile(name))) {
         List<String> path = resolveNames(name);
         Verdict verdict =
             scope.file.matchEntry(path.subList(scope.names.size(), path.size()), name, isDirectory);
-        if (verdict != Verdict.UNMATCHED) {
+        if (verdict == Verdict.IGNORED || (verdict == Verdict.INCLUDED && !scope.isFileDeleted)) {
           return verdict;
         }
       }
@@ -135,7 +163,7 @@ public final class IgnoreScope {
   private boolean isHome() {
     Boolean result = isHome;
     if (result == null) {
-      result = traits.isHome();
+      result = applyTrait(Kind.HOME, traits.isHome());
       isHome = result;
     }
     return result;

@@ -11,6 +11,7 @@ import hometree.store.KeyValueStore.Mutation;
 import hometree.store.LocalKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -28,14 +29,14 @@ record InheritedList(Id revision, List<Target> targets) {
       List<FileName> names =
           Stream.concat(otherRoot.stream(), old.path().getNames().stream()).toList();
       if (names.size() > root.size() && names.subList(0, root.size()).equals(root)) {
-        VolumePath path = VolumePath.ofSuffix(names, root.size());
-        targets.add(
-            new Target(
-                new ExcludedDirectory(path, old.identity()),
-                new DirectoryFingerprint(path, old.identity(), old.sample())));
+        targets.add(Target.of(old.withPath(VolumePath.ofSuffix(names, root.size()))));
       }
     }
     return new InheritedList(content.revision(), targets);
+  }
+
+  InheritedList filterTargets(Predicate<Target> filter) {
+    return new InheritedList(revision, targets.stream().filter(filter).toList());
   }
 
   /** Returns the targets that {@code volume} has not inherited yet. */

@@ -20,6 +20,9 @@ import java.util.List;
  * full, and a later volume whose root lies above or below that of this one.
  */
 final class LocalExclusions {
+  /** The list of {@code volume}, whose root had the absolute path {@code rootNames}. */
+  record OtherList(Id volume, Content content, List<FileName> rootNames) {}
+
   private final Replica replica;
   private final Id volume;
   private final List<FileName> rootNames = new ArrayList<>();
@@ -28,6 +31,10 @@ final class LocalExclusions {
     this.replica = replica;
     this.volume = volume;
     root.forEach(name -> rootNames.add(FileName.of(name.toString())));
+  }
+
+  List<FileName> getRootNames() {
+    return rootNames;
   }
 
   List<Target> readTargets() {
@@ -49,8 +56,8 @@ final class LocalExclusions {
   }
 
   /** Returns the lists of this device's other volumes, present or removed. */
-  List<InheritedList> listOtherLists() {
-    List<InheritedList> lists = new ArrayList<>();
+  List<OtherList> listOtherLists() {
+    List<OtherList> lists = new ArrayList<>();
     replica
         .getStore()
         .scan(
@@ -60,7 +67,9 @@ final class LocalExclusions {
                 ByteReader reader = new ByteReader(value);
                 Content content = Content.decode(reader.readBytes());
                 List<FileName> otherRoot = DirectoryFingerprint.readPath(reader).getNames();
-                lists.add(InheritedList.rebaseContent(content, otherRoot, rootNames));
+                Id other =
+                    new ByteReader(key, startKey().toByteArray().length, key.length).readId();
+                lists.add(new OtherList(other, content, otherRoot));
               }
               return true;
             });

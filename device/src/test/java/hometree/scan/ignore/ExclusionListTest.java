@@ -25,6 +25,7 @@ class ExclusionListTest {
       Content content =
           new Content(
               new Id(random.nextLong() | 1, 1 + random.nextInt(1000)),
+              new Id(random.nextLong() | 1, 1 + random.nextInt(1000)),
               Stream.generate(this::createTarget).limit(random.nextInt(4)).toList());
       byte[] bytes = content.encode();
       assertThat(Content.decode(bytes)).isEqualTo(content);
@@ -46,7 +47,8 @@ class ExclusionListTest {
             .toList();
     return new Target(
         new ExcludedDirectory(createPath(), random.nextLong()),
-        new DirectoryFingerprint(createPath(), random.nextLong(), sample));
+        new DirectoryFingerprint(
+            createPath(), random.nextLong(), sample, random.nextBoolean(), random.nextInt()));
   }
 
   private VolumePath createPath() {

@@ -1,0 +1,66 @@
+package hometree.scan.diff;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.SharedEntries;
+import hometree.scan.record.PathResolver;
+import hometree.scan.record.Records;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the questions of the ignore rules from the newest snapshot. */
+record RecordedEntries(ScanContext context) implements SharedEntries {
+  private static final int MAX_COMPARED_ENTRIES = 16;
+
+  @Override
+  public boolean isEmpty() {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    return !snapshot.covers(context.volume())
+        || Records.listChildRows(snapshot, context.volume()).isEmpty();
+  }
+
+  @Override
+  public boolean listsDirectory(VolumePath path) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    Id directory = findDirectory(snapshot, path);
+    if (directory == null) {
+      return false;
+    }
+    IntList rows = Records.listChildRows(snapshot, directory);
+    return rows.isEmpty()
+        ? isEmptyOnDisk(path)
+        : rows.intStream()
+            .limit(MAX_COMPARED_ENTRIES)
+            .mapToObj(row -> new FileName(snapshot.getTable().readWinner(row).body().data()))
+            .anyMatch(name ->
+                name.isValid() && context.fileSystem().tryReadStatus(path.resolve(name)) != null);
+  }
+
+  @Override
+  public boolean hasRecord(VolumePath path, FileStatus status) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    return findDirectory(snapshot, path) != null
+        || context.baselines().findByIdentity(status.identity()).stream()
+            .anyMatch(id -> !Records.isDeleted(snapshot, id));
+  }
+
+  private @Nullable Id findDirectory(ReplicaSnapshot snapshot, VolumePath path) {
+    return new PathResolver(snapshot, context.volume()).findRecord(path, RecordType.DIRECTORY);
+  }
+
+  private boolean isEmptyOnDisk(VolumePath path) {
+    AtomicBoolean isEmpty = new AtomicBoolean(true);
+    try {
+      context.fileSystem().listDirectory(path, (_, _) -> isEmpty.set(false));
+    } catch (IOException _) {
+      return false;
+    }
+    return isEmpty.get();
+  }
+}

@@ -1,0 +1,95 @@
+package hometree.scan.ignore;
+
+import hometree.index.Household;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Id;
+import hometree.model.Volume;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.DirectoryFingerprint.Match;
+import hometree.scan.ignore.ExclusionList.Content;
+import hometree.scan.ignore.ExclusionList.Target;
+import hometree.scan.ignore.LocalExclusions.OtherList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Finds the directories of a volume that the household has excluded from another volume. */
+record EarlierVolumes(
+    ReplicaSnapshot snapshot, Id volume, VolumeFileSystem fileSystem, LocalExclusions local) {
+
+  /** A volume that {@code isNew} may be the disk of an earlier one, at any other mount point. */
+  List<InheritedList> listInheritedLists(boolean isNew) {
+    List<InheritedList> lists = new ArrayList<>();
+    for (OtherList other : local.listOtherLists()) {
+      // Another disk may be mounted where the other volume was, so the fingerprints must match.
+      lists.add(
+          InheritedList.rebaseContent(other.content(), other.rootNames(), local.getRootNames())
+              .filterTargets(target -> target.fingerprint().isInPlace(fileSystem)));
+      if (isNew) {
+        lists.add(relocateContent(other.volume(), other.content(), other.rootNames()));
+      }
+    }
+    Map<Id, Volume> volumes = isNew ? snapshot.getHousehold().volumes() : Map.of();
+    for (Id other : volumes.keySet()) {
+      List<Target> targets =
+          ExcludedDirectory.listAll(snapshot, other).stream().map(Target::of).toList();
+      if (!other.equals(volume) && !targets.isEmpty()) {
+        Id revision = ExcludedDirectory.findRevision(snapshot, other);
+        lists.add(relocateContent(other, new Content(other, revision, targets), List.of()));
+      }
+    }
+    return lists;
+  }
+
+  /**
+   * Returns what counts of the list of another volume that lies in this one's root. A new volume
+   * may be that volume, added again. Otherwise a copying program has put the list there.
+   */
+  InheritedList selectFromRoot(Content content, boolean isNew) {
+    return new InheritedList(content.revision(), content.targets())
+        .filterTargets(target -> isNew || hasOriginal(target.fingerprint()));
+  }
+
+  private InheritedList relocateContent(Id other, Content content, List<FileName> otherRoot) {
+    if (replacesVolume(other)) {
+      return new InheritedList(content.revision(), content.targets());
+    }
+    List<Target> targets = new ArrayList<>();
+    for (Target target : content.targets()) {
+      List<FileName> names = new ArrayList<>(otherRoot);
+      names.addAll(target.fingerprint().path().getNames());
+      IntStream.range(0, names.size())
+          .mapToObj(start -> target.fingerprint().withPath(VolumePath.ofSuffix(names, start)))
+          .filter(fingerprint ->
+              hasOriginal(fingerprint)
+                  || (snapshot.getHousehold().retiredVolumes().contains(other)
+                      && fingerprint.isInPlace(fileSystem)))
+          .forEach(fingerprint -> targets.add(Target.of(fingerprint)));
+    }
+    return new InheritedList(content.revision(), targets);
+  }
+
+  /** Returns whether {@code other} was removed, and this volume has taken its path in the tree. */
+  private boolean replacesVolume(Id other) {
+    Household household = snapshot.getHousehold();
+    Volume earlier = household.volumes().get(other);
+    Volume current = household.volumes().get(volume);
+    return earlier != null
+        && current != null
+        && household.retiredVolumes().contains(other)
+        && earlier.name().equals(current.name())
+        && (earlier.host().equals(current.host()) || (earlier.portable() && current.portable()));
+  }
+
+  /** Returns whether the directory itself is at its path, and not merely a copy of it. */
+  private boolean hasOriginal(DirectoryFingerprint fingerprint) {
+    FileStatus status = fileSystem.tryReadStatus(fingerprint.path());
+    return status != null
+        && fingerprint.hasSameInode(status)
+        && fingerprint.compareDirectory(fileSystem, fingerprint.path(), status) == Match.SAME;
+  }
+}
