@@ -64,6 +64,14 @@ public interface TreeView extends TreeReader {
    */
   boolean hasUnseenDeletion(Id id, List<Id> seenRevisions);
 
+  /**
+   * Returns this view without the names and annotations of the entries that its device excludes.
+   */
+  TreeView createGuestView();
+
+  /** Returns whether {@code id} is an excluded entry whose annotations this view does not show. */
+  boolean isWithheld(Id id);
+
   /** Returns a page of the records that have open conflicts, ordered by ID and field. */
   Page<Conflict> listConflicts(int limit, @Nullable String cursor);
 

@@ -130,6 +130,8 @@ final class KnownContent {
     if (candidates.equalSizeFiles().isEmpty() && !mayBeElsewhere) {
       return CompletableFuture.completedFuture(Reply.EMPTY);
     }
+    // Any other answer would reveal a name and a size that the tree leaves out.
+    candidates.equalSizeFiles().forEach(existing -> host.requireListed(existing.path()));
     if (sha256 == null) {
       Outcome outcome = Outcome.ofPending(Status.DIGEST_NEEDED, file.path(), 0);
       return CompletableFuture.completedFuture(Reply.ofOutcomes(List.of(outcome), List.of()));

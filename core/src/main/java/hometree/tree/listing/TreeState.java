@@ -255,23 +255,29 @@ public final class TreeState {
     return new TreeState(this, later, segments, cache, viewer);
   }
 
-  /** Returns whether another device has excluded the entry {@code row}, which may be NONE. */
-  public boolean isWithheld(int row) {
-    return row != RecordTable.NONE && Exclusions.isWithheld(snapshot, table.getRecord(row), viewer);
+  /**
+   * Returns whether the entry {@code row}, which may be NONE, is excluded and must not be shown.
+   * Only the host shows it, and not to a guest such as a phone.
+   */
+  public boolean isWithheld(int row, boolean isForGuest) {
+    return row != RecordTable.NONE
+        && Exclusions.isWithheld(snapshot, table.getRecord(row), isForGuest ? null : viewer);
   }
 
   /** Returns whether no member of {@code component} is shown, and the last to go is withheld. */
-  public boolean isWithheld(Component component) {
-    return component.streamMemberRows().noneMatch(row -> isShown(row) || isExcludedHere(row))
-        && component.streamMemberRows().anyMatch(this::isWithheld)
-        && isWithheld(component.findLastRow());
+  public boolean isWithheld(Component component, boolean isForGuest) {
+    return component
+            .streamMemberRows()
+            .noneMatch(row -> isShown(row) || isExcludedHere(row, isForGuest))
+        && component.streamMemberRows().anyMatch(row -> isWithheld(row, isForGuest))
+        && isWithheld(component.findLastRow(), isForGuest);
   }
 
   /** If two devices exclude their copies, each lists the shared annotations. */
-  private boolean isExcludedHere(int row) {
+  private boolean isExcludedHere(int row, boolean isForGuest) {
     return row != RecordTable.NONE
         && Exclusions.isExcluded(snapshot, table.getRecordId(table.getRecord(row)))
-        && !isWithheld(row);
+        && !isWithheld(row, isForGuest);
   }
 
   public int getRowCount() {

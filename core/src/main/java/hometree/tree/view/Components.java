@@ -15,12 +15,12 @@ import hometree.tree.listing.TreeState;
 final class Components {
   private Components() {}
 
-  static ComponentDetails describeEntry(TreeState state, Id entry) {
+  static ComponentDetails describeEntry(TreeState state, Id entry, boolean isForGuest) {
     Inspector inspector = new Inspector(state);
     return new ComponentDetails(
         Component.of(state.snapshot, entry).listMembers().stream()
             .filter(member -> !member.equals(entry))
-            .map(member -> describeMember(state, member))
+            .map(member -> describeMember(state, member, isForGuest))
             .toList(),
         new Detachment(state.snapshot, entry)
             .listValues().entrySet().stream()
@@ -29,12 +29,13 @@ final class Components {
                 .toList());
   }
 
-  private static OtherMember describeMember(TreeState state, Id member) {
+  private static OtherMember describeMember(TreeState state, Id member, boolean isForGuest) {
     int row = state.snapshot.findRow(RecordKey.ofEntity(member));
     if (state.isShown(row)) {
       return new OtherMember(member, new CanonicalPaths(state, row).getPath(row), true);
     }
-    Anchor anchor = state.isWithheld(row) ? null : Anchor.findLatest(state.snapshot, member);
+    Anchor anchor =
+        state.isWithheld(row, isForGuest) ? null : Anchor.findLatest(state.snapshot, member);
     return new OtherMember(
         member, anchor == null ? null : new MissingEntries(state).formatPath(anchor), false);
   }

@@ -34,14 +34,16 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Conflicts {
   private final TreeState state;
   private final RecordTable table;
+  private final boolean isForGuest;
 
-  Conflicts(TreeState state) {
+  Conflicts(TreeState state, boolean isForGuest) {
+    this.isForGuest = isForGuest;
     this.state = state;
     this.table = state.table;
   }
 
   PageSource<Conflict> openSource() {
-    IntArrayList conflicted = findConflictedRows(state);
+    IntArrayList conflicted = findConflictedRows(state, isForGuest);
     conflicted.sort((int a, int b) -> {
       int order = getSubject(a).compareTo(getSubject(b));
       return order != 0 ? order : getField(a).compareTo(getField(b));
@@ -51,7 +53,7 @@ public final class Conflicts {
 
   /** Returns the record with the winner of the conflict that has {@code revision} as a leaf. */
   public static @Nullable RecordKey findRecord(TreeState state, Id revision) {
-    return findConflictedRows(state)
+    return findConflictedRows(state, /* isForGuest= */ false)
         .intStream()
         .mapToObj(row -> readConflict(state, row))
         .filter(record -> record.leaves().stream().anyMatch(leaf -> leaf.id().equals(revision)))
@@ -87,7 +89,7 @@ public final class Conflicts {
   }
 
   /** Returns the row of the winner of each conflict. */
-  private static IntArrayList findConflictedRows(TreeState state) {
+  private static IntArrayList findConflictedRows(TreeState state, boolean isForGuest) {
     ReplicaSnapshot snapshot = state.snapshot;
     IntArrayList conflicted = new IntArrayList();
     RoaringBitmap entries = state.annotations.getConflictedMembers().clone();
@@ -100,7 +102,7 @@ public final class Conflicts {
         if (!Identities.isAlias(state, state.table.getParentRecord(row))) {
           entries.add(state.table.getParentRecord(row));
         }
-      } else if (Fields.isVisible(field) && !state.isWithheld(row)) {
+      } else if (Fields.isVisible(field) && !state.isWithheld(row, isForGuest)) {
         conflicted.add(row);
       }
     }
@@ -113,8 +115,8 @@ public final class Conflicts {
         entries,
         component ->
             component.readAnnotations().values().stream()
-                .filter(
-                    annotation -> !annotation.conflicts().isEmpty() && !state.isWithheld(component))
+                .filter(annotation ->
+                    !annotation.conflicts().isEmpty() && !state.isWithheld(component, isForGuest))
                 .forEach(annotation -> conflicted.add(snapshot.findRow(annotation.key()))));
     return conflicted;
   }

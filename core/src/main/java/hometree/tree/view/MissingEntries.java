@@ -51,8 +51,14 @@ public final class MissingEntries {
   private final TreeState state;
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
+  private final boolean isForGuest;
 
   public MissingEntries(TreeState state) {
+    this(state, /* isForGuest= */ false);
+  }
+
+  MissingEntries(TreeState state, boolean isForGuest) {
+    this.isForGuest = isForGuest;
     this.state = state;
     this.snapshot = state.snapshot;
     this.table = state.table;
@@ -141,7 +147,8 @@ public final class MissingEntries {
 
   /** Returns the leaves of {@code component} that no entry shows, greatest first in each field. */
   public List<Revision> listMissingLeaves(Component component) {
-    if (component.streamMemberRows().anyMatch(state::isShown) || state.isWithheld(component)) {
+    if (component.streamMemberRows().anyMatch(state::isShown)
+        || state.isWithheld(component, isForGuest)) {
       return List.of();
     }
     boolean isAlias =

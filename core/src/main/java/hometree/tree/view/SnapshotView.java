@@ -19,6 +19,7 @@ import hometree.tree.TreeView;
 import hometree.tree.clutter.Clutter;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
+import hometree.tree.identity.Component;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.ContainerResolver;
 import hometree.tree.listing.Contents;
@@ -45,11 +46,26 @@ import org.jspecify.annotations.Nullable;
 /** The view of one {@link TreeState}. */
 public final class SnapshotView extends AbstractView implements TreeView {
   private final CursorStores cursors;
+  private final boolean isForGuest;
 
   public SnapshotView(TreeState state, CursorStores cursors) {
-    super(state, cursors.entries());
+    this(state, cursors, /* isForGuest= */ false);
+  }
 
+  private SnapshotView(TreeState state, CursorStores cursors, boolean isForGuest) {
+    super(state, cursors.entries());
     this.cursors = cursors;
+    this.isForGuest = isForGuest;
+  }
+
+  @Override
+  public TreeView createGuestView() {
+    return new SnapshotView(state, cursors, /* isForGuest= */ true);
+  }
+
+  @Override
+  public boolean isWithheld(Id id) {
+    return state.isWithheld(Component.of(state.snapshot, id), isForGuest);
   }
 
   @Override
@@ -186,13 +202,17 @@ public final class SnapshotView extends AbstractView implements TreeView {
 
   @Override
   public Page<Conflict> listConflicts(int limit, @Nullable String cursor) {
-    return readListPage(cursors.conflicts(), new Conflicts(state)::openSource, limit, cursor);
+    return readListPage(
+        cursors.conflicts(), new Conflicts(state, isForGuest)::openSource, limit, cursor);
   }
 
   @Override
   public Page<MissingEntry> searchMissing(MissingQuery query, int limit, @Nullable String cursor) {
     return readListPage(
-        cursors.missingEntries(), () -> new MissingEntries(state).openSource(query), limit, cursor);
+        cursors.missingEntries(),
+        () -> new MissingEntries(state, isForGuest).openSource(query),
+        limit,
+        cursor);
   }
 
   @Override
@@ -203,7 +223,7 @@ public final class SnapshotView extends AbstractView implements TreeView {
 
   @Override
   public ComponentDetails describeComponent(Id id) {
-    return Components.describeEntry(state, id);
+    return Components.describeEntry(state, id, isForGuest);
   }
 
   private <T> Page<T> readListPage(

@@ -15,6 +15,7 @@ import hometree.tree.column.Names;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
+import hometree.tree.identity.Exclusions;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.TreeState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -217,7 +218,10 @@ final class Suggestions {
   private boolean isUnambiguous(Subject subject, List<Match> matches) {
     Match best = matches.getFirst();
     IntList ranks = Objects.requireNonNull(claimedRanks.get(best.row()));
-    return !secondRows.containsKey(computeKeys(subject)[best.rank()])
+    // Only a person may publish the annotations of an excluded entry on another one.
+    return Component.of(snapshot, subject.member()).listMembers().stream()
+            .noneMatch(member -> Exclusions.isExcluded(snapshot, member))
+        && !secondRows.containsKey(computeKeys(subject)[best.rank()])
         && (ranks.size() == 1 || ranks.getInt(1) > best.rank())
         && Component.of(snapshot, subject.member())
             .listDifferingFields(Component.of(snapshot, getId(best.row())))

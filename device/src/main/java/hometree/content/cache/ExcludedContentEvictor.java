@@ -9,6 +9,7 @@ import hometree.replica.Replica;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
+import hometree.tree.identity.Component;
 import hometree.tree.identity.Exclusions;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -72,9 +73,19 @@ public final class ExcludedContentEvictor implements AutoCloseable {
     }
   }
 
+  /** A file that has moved to another volume has another ID there, in the same component. */
   private boolean isWithdrawn(Id file) {
-    Search latest = search;
     ReplicaSnapshot snapshot = replica.getSnapshot();
+    int row = snapshot.findRow(snapshot.getTable().findRecord(file));
+    return row != RecordTable.NONE
+        && !snapshot.isLive(row)
+        && snapshot.getTable().hasField(Fields.EXCLUDED)
+        && Component.of(snapshot, file).listMembers().stream()
+            .anyMatch(member -> isMemberWithdrawn(snapshot, member));
+  }
+
+  private boolean isMemberWithdrawn(ReplicaSnapshot snapshot, Id file) {
+    Search latest = search;
     RecordTable table = snapshot.getTable();
     int row = snapshot.findRow(table.findRecord(file));
     return row != RecordTable.NONE

@@ -39,6 +39,7 @@ final class GrantPolicy {
           "GET /v1/lan/members",
           "POST /v1/offline/delta",
           "POST /v1/offline/edits",
+          "POST /v1/offline/excluded",
           "POST /v1/offline/receipts",
           "GET /v1/offline/session",
           "POST /v1/edits",

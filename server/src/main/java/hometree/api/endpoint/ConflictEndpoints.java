@@ -34,8 +34,7 @@ public final class ConflictEndpoints implements Endpoints {
   private void sendConflicts(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
     Page<Conflict> page =
-        node.getTree()
-            .getView()
+        IdentityEndpoints.openView(node.getTree(), exchange)
             .listConflicts(TreeEndpoints.parseLimit(query), query.findString("cursor"));
     exchange.sendJson(json -> EntryWriter.writePage(json, page, ConflictEndpoints::writeConflict));
   }

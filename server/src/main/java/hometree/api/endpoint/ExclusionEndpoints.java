@@ -18,6 +18,7 @@ import hometree.scan.ignore.IgnoreFile;
 import hometree.scan.record.Records;
 import hometree.scan.status.VolumeStatus;
 import hometree.tree.Entry;
+import hometree.tree.TreeReader;
 import hometree.tree.TreeView;
 import hometree.tree.column.Names;
 import hometree.tree.name.TreePaths;
@@ -134,19 +135,37 @@ public final class ExclusionEndpoints implements Endpoints {
   }
 
   private void sendExcludedIds(Exchange exchange) throws IOException {
-    List<String> ids = exchange.readJson("ids").requireStrings("ids", MAX_ID_COUNT);
-    List<String> excludedIds =
-        node.getEvictor().selectWithdrawn(ids.stream().map(Id::parse).toList()).stream()
-            .map(Id::toString)
+    List<Id> ids =
+        exchange.readJson("ids").requireStrings("ids", MAX_ID_COUNT).stream()
+            .map(Id::parse)
             .toList();
+    // A limited client learns nothing about other entries, and keeps only those of its folders.
+    TreeReader reader = exchange.openTree(node.getTree());
+    List<Id> withdrawn =
+        exchange.getGrant().isScoped()
+            ? ids.stream().filter(id -> !isReadable(reader, id)).toList()
+            : node.getEvictor().selectWithdrawn(ids);
+    List<String> excludedIds = withdrawn.stream().map(Id::toString).toList();
     exchange.sendJson(json -> Json.writeStrings(json, "ids", excludedIds));
+  }
+
+  private static boolean isReadable(TreeReader reader, Id id) {
+    try {
+      reader.resolveId(id.toString());
+      return true;
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private VolumeStatus getAttachedVolume(Entry entry, String treePath) {
     return node.getVolumeManager().listVolumes().stream()
         .filter(volume -> volume.id().equals(entry.volume()))
         .findFirst()
-        .map(VolumeEndpoints::requireScanned)
+        .map(ExclusionEndpoints::requireCurrentDisk)
         .orElseThrow(() ->
             new HometreeException(
                 ErrorCode.INVALID_REQUEST,
@@ -154,11 +173,18 @@ public final class ExclusionEndpoints implements Endpoints {
                     .formatted(treePath)));
   }
 
-  /** Returns once the tree shows the result. */
+  /** A restored device waits with the right disk, and asks for the commands that it has lost. */
+  private static VolumeStatus requireCurrentDisk(VolumeStatus volume) {
+    return volume.state() == VolumeStatus.State.WAITING
+        ? volume
+        : VolumeEndpoints.requireScanned(volume);
+  }
+
+  /** Returns once the tree shows the result; for a waiting volume, once reads observe it. */
   private void updateDirectories(VolumeStatus volume, Consumer<Set<ExcludedDirectory>> update) {
     node.getReplica()
         .write(transaction -> ExcludedDirectory.updateAll(transaction, volume.id(), update));
-    VolumeEndpoints.requireScanned(node.getVolumeManager().rescanVolume(volume.id().toString()));
+    requireCurrentDisk(node.getVolumeManager().rescanVolume(volume.id().toString()));
   }
 
   private static FileStatus readStatus(VolumeStatus volume, VolumePath path) {

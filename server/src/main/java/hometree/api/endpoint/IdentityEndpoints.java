@@ -3,11 +3,14 @@ package hometree.api.endpoint;
 import com.fasterxml.jackson.core.JsonGenerator;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
+import hometree.http.Grant;
 import hometree.http.Json;
 import hometree.http.JsonObject;
 import hometree.http.Query;
 import hometree.http.Route;
 import hometree.http.Timestamps;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.node.Node;
 import hometree.tree.ComponentDetails;
@@ -47,10 +50,27 @@ public final class IdentityEndpoints implements Endpoints {
         Route.of("POST", "/v1/component/detach", this::detachEntry));
   }
 
+  /** Shows what this device excludes only to its owner, and not to a phone that it serves. */
+  static TreeView openView(Tree tree, Exchange exchange) {
+    TreeView view = tree.getView();
+    return exchange.getGrant().equals(Grant.OWNER) ? view : view.createGuestView();
+  }
+
+  private void requireNotWithheld(Exchange exchange, List<Id> ids) {
+    TreeView view = openView(tree, exchange);
+    for (Id id : ids) {
+      if (view.isWithheld(id)) {
+        throw new HometreeException(
+            ErrorCode.NOT_FOUND,
+            "no missing entry has the ID " + id + ": list the missing entries again");
+      }
+    }
+  }
+
   private void sendMissing(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
     Page<MissingEntry> page =
-        tree.getView()
+        openView(tree, exchange)
             .searchMissing(
                 new MissingQuery(
                     query.findString("folder"),
@@ -68,9 +88,10 @@ public final class IdentityEndpoints implements Endpoints {
         body.hasMember("attachments")
             ? body.restrictTo("attachments").requireObjects("attachments", TreeEditor.MAX_EDITS)
             : List.of(body);
-    MissingAttachment.Result result =
-        tree.getEditor()
-            .attachMissing(items.stream().map(IdentityEndpoints::parseAttachment).toList());
+    List<MissingAttachment> attachments =
+        items.stream().map(IdentityEndpoints::parseAttachment).toList();
+    requireNotWithheld(exchange, attachments.stream().map(MissingAttachment::id).toList());
+    MissingAttachment.Result result = tree.getEditor().attachMissing(attachments);
     exchange.sendJson(json -> {
       json.writeNumberField("conflict_count", result.conflictCount());
       json.writeNumberField("lost_value_count", result.lostValueCount());
@@ -85,13 +106,17 @@ public final class IdentityEndpoints implements Endpoints {
   }
 
   private void dismissMissing(Exchange exchange) throws IOException {
-    List<String> ids = exchange.readJson("ids").requireStrings("ids", TreeEditor.MAX_EDITS);
-    tree.getEditor().dismissMissing(ids.stream().map(Id::parse).toList());
+    List<Id> ids =
+        exchange.readJson("ids").requireStrings("ids", TreeEditor.MAX_EDITS).stream()
+            .map(Id::parse)
+            .toList();
+    requireNotWithheld(exchange, ids);
+    tree.getEditor().dismissMissing(ids);
     exchange.sendSuccess();
   }
 
   private void sendComponent(Exchange exchange) throws IOException {
-    TreeView view = tree.getView();
+    TreeView view = openView(tree, exchange);
     ComponentDetails details =
         view.describeComponent(TreeEndpoints.resolveEntry(view, exchange.getQuery()).recordId());
     exchange.sendJson(json -> {

@@ -2,7 +2,8 @@
 import { getSessionToken, hasErrorCode, setTransport } from "../core/api.js";
 import { liveState, subscribe } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
-import { readValues } from "./database.js";
+import { readKeys, readValues } from "./database.js";
+import { deleteExcludedFiles } from "./excluded-files.js";
 import { scheduleIndexWrites } from "./index-writer.js";
 import {
   deliverEdits,
@@ -30,6 +31,7 @@ import {
 
 const RETRY_DELAY_MILLIS = 3000;
 const REPORT_DELAY_MILLIS = 400;
+const FILE_CHECK_INTERVAL_MILLIS = 10_000;
 const PIN_RETRY_DELAY_MILLIS = 30_000;
 
 export const phoneState = {
@@ -47,6 +49,7 @@ let changeCount = 0;
 let syncedChangeCount = -1;
 /** Counts the reconnections and the returns to the page, before which changes went unnoticed. */
 let resumeCount = 0;
+let lastFileCheck = { token: /** @type {string | null} */ (null), millis: -Infinity };
 let lastPinSync = { key: "", millis: 0, pinCount: -1 };
 
 /** Returns whether the stored tree has all that the selected member has reported. */
@@ -147,10 +150,21 @@ async function updateTree() {
   pinState.isTreeCurrent = resumeCount === startResumeCount;
 }
 
+/** Without a current tree, no plan finds the files that are no longer shared. */
+async function checkAllStoredFiles() {
+  const token = getSessionToken();
+  const millis = performance.now();
+  if (token === lastFileCheck.token || millis - lastFileCheck.millis < FILE_CHECK_INTERVAL_MILLIS)
+    return;
+  await deleteExcludedFiles([...(await readKeys("files"))]);
+  lastFileCheck = { token, millis };
+}
+
 async function updatePins() {
   const manifest = await peekManifest();
-  if (!manifest) return;
   const isOnline = liveState.status !== null && !liveState.errorCode;
+  if (isOnline && (!manifest || phoneState.errors.has("tree"))) await checkAllStoredFiles();
+  if (!manifest) return;
   const pins = await readValues("pins");
   const targets = pins.map((pin) => [pin.path, pin.thumbnails]);
   const key = JSON.stringify([manifest.syncMillis, isOnline, targets]);

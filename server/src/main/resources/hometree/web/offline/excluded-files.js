@@ -7,7 +7,7 @@ const MAX_IDS_PER_REQUEST = 10_000;
 
 /**
  * The stored tree cannot tell an excluded file from a moved one, so the device decides.
- * @param {string[]} keys of stored files that the tree does not list below any pin
+ * @param {string[]} keys of stored files that no current tree lists below a pin
  */
 export async function deleteExcludedFiles(keys) {
   const getId = (/** @type {string} */ key) => key.split(" ")[1];
