@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,10 @@ final class Registry {
     final String tokenFingerprint;
     final RateLimiter rate;
     final Map<DeviceId, Device> devices = new HashMap<>();
+
+    /** For some of {@link #devices}, the registration before that one. */
+    final Map<DeviceId, Device> supersededDevices = new HashMap<>();
+
     int streamCount;
 
     Household(String tokenFingerprint, RateLimiter rate) {
@@ -75,13 +81,26 @@ final class Registry {
     this.metrics = metrics;
   }
 
-  /** Registers a device whose token is valid. Returns null if {@code control} was refused. */
+  /**
+   * Registers a device whose token is valid. Returns null if {@code control} was refused.
+   *
+   * <p>The previous registration of {@code id} is dead or that of a running copy. It loses its
+   * streams and gets no further calls, but may still call, so that two copies do not keep evicting
+   * each other.
+   */
   synchronized @Nullable Device addDevice(DeviceId id, String tokenFingerprint, Control control) {
     Household existing = households.get(tokenFingerprint);
     Device previous = existing == null ? null : existing.devices.get(id);
     if (previous != null) {
-      previous.control.refuse(Refusal.REPLACED);
-      removeDevice(previous);
+      evictDevice(previous.household.supersededDevices.get(id));
+      if (devicesByHandle.size() >= limits.deviceCount()) {
+        evictDevice(previous);
+      } else {
+        List.copyOf(previous.splices).forEach(Splice::close);
+        previous.household.devices.remove(id);
+        announcePresence(previous.household, id, 0);
+        previous.household.supersededDevices.put(id, previous);
+      }
     }
     if (devicesByHandle.size() >= limits.deviceCount()
         || (existing != null && existing.devices.size() >= limits.householdDeviceCount())) {
@@ -95,8 +114,8 @@ final class Registry {
     answer.add(new RelayMessage.Registered(device.handle, device.secret));
     for (Device other : household.devices.values()) {
       answer.add(new RelayMessage.Presence(other.id, other.handle));
-      other.control.sendMessage(new RelayMessage.Presence(id, device.handle));
     }
+    announcePresence(household, id, device.handle);
     control.sendMessages(answer);
     household.devices.put(id, device);
     devicesByHandle.put(device.handle, device);
@@ -106,22 +125,46 @@ final class Registry {
   /** Ends the registration and its streams. Idempotent. */
   synchronized void removeDevice(Device device) {
     Household household = device.household;
+    if (!devicesByHandle.remove(device.handle, device)) {
+      return;
+    }
+    List.copyOf(device.splices).forEach(Splice::close);
+    household.supersededDevices.remove(device.id, device);
     if (household.devices.remove(device.id, device)) {
-      devicesByHandle.remove(device.handle);
-      List.copyOf(device.splices).forEach(Splice::close);
-      RelayMessage absence = new RelayMessage.Presence(device.id, 0);
-      household.devices.values().forEach(other -> other.control.sendMessage(absence));
+      // A copy that still runs registers again, and a dead one is not announced.
+      evictDevice(household.supersededDevices.get(device.id));
+      announcePresence(household, device.id, 0);
       if (household.devices.isEmpty()) {
         households.remove(household.tokenFingerprint);
       }
     }
   }
 
+  private void evictDevice(@Nullable Device device) {
+    if (device != null) {
+      device.control.refuse(Refusal.REPLACED);
+      removeDevice(device);
+    }
+  }
+
+  private static void announcePresence(Household household, DeviceId id, long handle) {
+    RelayMessage presence = new RelayMessage.Presence(id, handle);
+    Stream.concat(
+            household.devices.values().stream(), household.supersededDevices.values().stream())
+        .filter(other -> !other.id.equals(id))
+        .forEach(other -> other.control.sendMessage(presence));
+  }
+
+  /** A reply does not say which registration of its receiver has asked, so both get it. */
   synchronized void forwardProbe(Device sender, RelayMessage.Probe probe) {
-    Device receiver = sender.household.devices.get(probe.device());
-    if (receiver != null && devicesByHandle.containsKey(sender.handle)) {
-      receiver.control.sendMessage(
-          new RelayMessage.Probe(sender.id, probe.isReply(), probe.sentNanos()));
+    if (devicesByHandle.containsKey(sender.handle)) {
+      Household household = sender.household;
+      RelayMessage message = new RelayMessage.Probe(sender.id, probe.isReply(), probe.sentNanos());
+      Stream.of(
+              household.devices.get(probe.device()),
+              probe.isReply() ? household.supersededDevices.get(probe.device()) : null)
+          .filter(Objects::nonNull)
+          .forEach(receiver -> receiver.control.sendMessage(message));
     }
   }
 

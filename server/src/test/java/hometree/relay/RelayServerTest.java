@@ -56,12 +56,17 @@ class RelayServerTest {
   private Address address;
 
   private final class Client implements Registration.Listener {
-    final DeviceKey key = DeviceKey.generate();
+    final DeviceKey key;
     final BlockingQueue<MeteredSocket> calls = new LinkedBlockingQueue<>();
     final CompletableFuture<String> endReason = new CompletableFuture<>();
     final Registration registration;
 
     Client(RelayUrl url) throws IOException {
+      this(url, DeviceKey.generate());
+    }
+
+    Client(RelayUrl url, DeviceKey key) throws IOException {
+      this.key = key;
       Dialer dialer = new Dialer(new Tls(key), sockets, threads);
       registration = new Registration(url, key.getDeviceId(), dialer, sockets, threads, this);
       threads.execute(() -> {
@@ -132,6 +137,27 @@ class RelayServerTest {
     assertThatThrownBy(() -> new Client(url)).hasMessageContaining("revoked");
     assertThat(otherHousehold.endReason).isNotDone();
     assertThat(getMetric("devices")).isEqualTo(1);
+  }
+
+  @Test
+  void supersededRegistrationLosesItsStreamsAndStillCalls() throws Exception {
+    RelayUrl url = startRelay(LIMITS);
+    Client original = new Client(url);
+    Socket stream = original.call(new Client(url));
+    Client copy = new Client(url, original.key);
+    assertClosed(stream);
+    waitUntil("the stream is released", () -> getMetric("streams") == 0);
+
+    Client callee = new Client(url);
+    original.call(callee).getOutputStream().write(1);
+    assertThat(callee.takeCall().getInputStream().read()).isEqualTo(1);
+    callee.call(copy).getOutputStream().write(2);
+    assertThat(copy.takeCall().getInputStream().read()).isEqualTo(2);
+    assertThat(original.endReason).isNotDone();
+
+    copy.registration.close();
+    assertThat(original.endReason).succeedsWithin(TIMEOUT);
+    waitUntil("both registrations have ended", () -> getMetric("devices") == 2);
   }
 
   @Test

@@ -23,7 +23,7 @@ final class RelayClient implements AutoCloseable {
   /** With jitter, it spreads the devices of a restarted relay over half of this time. */
   private static final long MAX_RETRY_MILLIS = 20_000;
 
-  /** Two processes with one key replace each other's registration, and must back off. */
+  /** Three processes with one key replace each other's registration, and must back off. */
   private static final Duration MIN_AGE_FOR_PROMPT_RETRY = Duration.ofSeconds(2);
 
   /** It allows one retransmitted SYN. */
