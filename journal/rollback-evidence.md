@@ -1,5 +1,7 @@
 # Evidence of a rollback
 
+[Settling a restore](settling-a-restore.md) has since replaced the waits and the end of the restriction that are described here.
+
 ## Problem
 
 The rollback of a snapshot keeps every inode, so the state directory does not look like a copy. The device admitted a phone that had been revoked since, and a used invitation.

@@ -6,25 +6,13 @@ both have space, and the laptop still reads the desktop's files through the NAS.
 Cause (inferred from the code): LinkManager.serveInbound refuses a link through a tunnel "because members forward
 changes", but a member passes on only the changes that it has stored.
 """
-# Expected failure: expected laptop and desktop, which are reachable through the NAS, to exchange their edits within
 
-from away_support import PEER_PORT, Internet, find_read_violation, share_file
+from away_support import PEER_PORT, Internet, exhaust_preallocated_space, find_read_violation, share_file
 from core_support import fill_disk
 from household import wait_until
-from network_support import IS_CONTROL, Device, Fixture, run_case
+from network_support import IS_CONTROL, Fixture, run_case
 
 CONVERGENCE_TIMEOUT_S = 60
-MAX_FILLER_EDIT_COUNT = 5000
-
-
-def exhaust_preallocated_space(device: Device, path: str) -> None:
-    """Edits until the store has used the blocks that it had allocated before the disk filled."""
-    file_id = device.stat_path(path)["id"]
-    for index in range(MAX_FILLER_EDIT_COUNT):
-        edit = {"id": file_id, "set": {"note": str(index)}}
-        if device.send_request("POST", "edits", {"edits": [edit]})[0] != 200:
-            return
-    raise RuntimeError(f"{device.name} has saved {MAX_FILLER_EDIT_COUNT} edits on a full disk")
 
 
 def find_violation(fixture: Fixture) -> str | None:

@@ -20,6 +20,7 @@ from household import wait_for_convergence, wait_until
 from network_support import Device, Fixture, NetworkNamespace, run_command
 
 PUBLIC_HOST = "203.0.113.1"
+MAX_FILLER_EDIT_COUNT = 5000
 PEER_PORT = 9000
 
 
@@ -160,6 +161,16 @@ def share_file(root: Path, owner: Device, byte_count: int, *readers: Device) -> 
     owner.add_volume(volume)
     wait_for_convergence(owner, *readers)
     return f"/Devices/{owner.name}/{volume.name}/data.bin", digest
+
+
+def exhaust_preallocated_space(device: Device, path: str) -> None:
+    """Edits until the store has used the blocks that it had allocated before the disk filled."""
+    file_id = device.stat_path(path)["id"]
+    for index in range(MAX_FILLER_EDIT_COUNT):
+        edit = {"id": file_id, "set": {"note": str(index)}}
+        if device.send_request("POST", "edits", {"edits": [edit]})[0] != 200:
+            return
+    raise RuntimeError(f"{device.name} has saved {MAX_FILLER_EDIT_COUNT} edits on a full disk")
 
 
 def find_read_violation(

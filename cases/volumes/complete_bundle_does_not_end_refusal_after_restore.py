@@ -8,13 +8,12 @@ RollbackStatus.isKnown, and BundleImport poses as recovering. SessionGate.awaitC
 WriterGate keeps every volume waiting, although `status` says "ready" with the other host's digest.
 --control restarts the device without a restore.
 """
-# Expected failure: expected a listing with photo-1.jpg
 
 import time
 
-from household import wait_for_convergence
+from household import wait_for_convergence, wait_until
 from operator_support import IS_CONTROL, Household, run_case
-from operator_tools_support import CarriedDrive, write_files
+from operator_tools_support import CarriedDrive, get_volume, write_files
 
 ROUND_TRIP_COUNT = 3
 
@@ -48,6 +47,9 @@ def find_violation():
                 f"after {ROUND_TRIP_COUNT} round trips (state {cabin.get_status()['state']}, equal digest:"
                 f" {has_equal_digest}), expected a listing with photo-1.jpg, got {status} {content[:200]}"
             )
+        write_files(drive.path, "after.jpg")
+        if not wait_until(lambda: cabin.find_entry("/Devices/travel/after.jpg"), 30):
+            return f"expected the cabin to scan the drive again, got the volume {get_volume(cabin, 'travel')}"
 
 
 run_case(find_violation)

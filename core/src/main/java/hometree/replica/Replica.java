@@ -125,7 +125,7 @@ public final class Replica {
 
   private final DeviceId deviceId;
   private final DriveStreams driveStreams = new DriveStreams(this);
-  private final RollbackStatus rollbackStatus = new RollbackStatus(this::getSnapshot);
+  private final RollbackStatus rollbackStatus;
 
   private final List<Consumer<ReplicaSnapshot>> listeners = new CopyOnWriteArrayList<>();
   private final Queue<WriteRequest<?>> writeRequests = new ConcurrentLinkedQueue<>();
@@ -154,7 +154,7 @@ public final class Replica {
   private volatile Supplier<RowPreparer> rowPreparerFactory = () -> RowPreparer.NONE;
   private volatile IndexPreparer indexPreparer = (_, _) -> () -> {};
   private IndexWriter index;
-  private @Nullable StreamHeader ownStream;
+  private volatile @Nullable StreamHeader ownStream;
 
   private Replica(KeyValueStore store, DeviceId deviceId, Environment environment) {
     this.deviceId = deviceId;
@@ -175,6 +175,7 @@ public final class Replica {
         new ReceivePipeline(
             environment, receivedBatches, this::writeDurably, this::reportInvalidBatch);
     snapshot = index.createSnapshot();
+    rollbackStatus = new RollbackStatus(this, store);
   }
 
   /** Loads the index from its image or from {@code store}, and returns the replica. */
@@ -196,6 +197,12 @@ public final class Replica {
 
   public RollbackStatus getRollbackStatus() {
     return rollbackStatus;
+  }
+
+  /** Returns whether this process may append further changes to {@code stream}. */
+  boolean isWritingStream(long stream) {
+    StreamHeader current = ownStream;
+    return current != null && current.stream() == stream;
   }
 
   /**

@@ -10,6 +10,7 @@ public enum LocalKey {
   BUNDLE_BASES(KeySpace.SYNC, 'b'),
   CONFIRMED_VECTOR(KeySpace.SYNC, 'c'),
   CLOCK_SKEWS(KeySpace.SYNC, 'k'),
+  RESTORE_RECORD(KeySpace.SYNC, 'l'),
   RECOVERY_STATE(KeySpace.SYNC, 'r'),
   LOCAL_EXCLUSIONS(KeySpace.SCAN, 'X'),
   INHERITED_EXCLUSIONS(KeySpace.SCAN, 'Y'),

@@ -73,6 +73,7 @@ final class Readiness {
         replica.getRollbackStatus().markCaughtUpWith(peer.device, peer.getBlockers());
       }
     }
+    replica.getRollbackStatus().update();
     if (isInStartupGrace && graceDeadlineMillis != Long.MAX_VALUE) {
       // The first frame of a busy peer is a pong, and its hello follows.
       isInStartupGrace =
@@ -85,6 +86,11 @@ final class Readiness {
   void updateRecovery() {
     recovery.update();
     if (wasRecovering && !recovery.isRecovering()) {
+      if (sessions.stream()
+          .anyMatch(peer ->
+              peer.getSourceId().isBundle() && !peer.device.equals(replica.getDeviceId()))) {
+        replica.getRollbackStatus().markRecoveredByBundle();
+      }
       sessions.forEach(peer -> statusExchange.sendStatus(peer, Probe.NONE));
     }
     wasRecovering = recovery.isRecovering();

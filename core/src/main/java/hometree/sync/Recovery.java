@@ -67,7 +67,15 @@ final class Recovery {
   private VersionVector bundleBases;
 
   private boolean isUnsaved;
-  private long abandonTargetAtMillis = Long.MAX_VALUE;
+
+  /** The members that have had nothing more to send since the target last changed. */
+  private final Set<DeviceId> exhaustedMembers = new HashSet<>();
+
+  /** The connected peers, if none of them has had more to send since {@link #quietSinceMillis}. */
+  private Set<DeviceId> quietPeers = Set.of();
+
+  private long quietSinceMillis;
+  private volatile Set<DeviceId> awaitedMembers = Set.of();
   private volatile Set<DeviceId> knownMembers = Set.of();
 
   Recovery(Replica replica) {
@@ -82,7 +90,7 @@ final class Recovery {
 
   /** Durably marks a store, which no replica has open, as awaiting a peer. */
   static void markAwaitingPeer(KeyValueStore store) {
-    store.putDurably(KEY, encodeState(NEW));
+    store.putDurably(KEY, encodeState(NEW, Set.of()));
   }
 
   /** Thread-safe. */
@@ -110,6 +118,7 @@ final class Recovery {
    */
   void handleRollback(VersionVector lost, VersionVector peerVector) {
     replica.getRollbackStatus().markProven();
+    exhaustedMembers.clear();
     setTarget(state.target().join(peerVector).join(lost), state.required().join(lost));
     update();
     replica.getRollbackStatus().addReport();
@@ -156,48 +165,69 @@ final class Recovery {
   }
 
   private void enterState(State next) {
+    if (!next.equals(state)) {
+      exhaustedMembers.clear();
+    }
     state = next;
     isUnsaved = true;
   }
 
   void acceptStale() {
     saveState(new Ready());
-    replica.getRollbackStatus().markLossAccepted();
     state = new Ready();
+    replica.getRollbackStatus().acceptLoss();
   }
 
   /**
-   * Ends recovery once every active member is connected and has nothing more to send. Either all of
-   * them are awaiting a peer, or the only disk that held the rest of the target was restored, or
-   * wiped and retired.
+   * Ends recovery once every active member has had nothing more to send. Either all of them are
+   * connected and awaiting a peer, or the only disk that held the rest of the target was restored,
+   * or wiped and retired. In the second case they need not be connected at the same time.
    */
   void abandonLostTarget(List<PeerSession> sessions, long nowMillis) {
     // The records of a new or damaged replica cannot tell that no member is missing.
     boolean mayAbandon = isAwaitingPeer() ? !knownMembers.isEmpty() : isRecovering();
-    if (!mayAbandon || !holdsAllOfEveryMember(sessions)) {
-      abandonTargetAtMillis = Long.MAX_VALUE;
+    if (!mayAbandon) {
+      quietPeers = Set.of();
+      awaitedMembers = Set.of();
       return;
     }
-    abandonTargetAtMillis = Math.min(abandonTargetAtMillis, nowMillis + LOST_TARGET_DELAY_MILLIS);
-    if (nowMillis >= abandonTargetAtMillis) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    Set<DeviceId> connected = new HashSet<>();
+    boolean isAnySending = false;
+    for (PeerSession peer : sessions) {
+      connected.add(peer.device);
+      if (!peer.isEstablished() || !snapshot.covers(peer.vector.getCompressed())) {
+        isAnySending = true;
+        isUnsaved |= peer.isEstablished() && exhaustedMembers.remove(peer.device);
+      }
+    }
+    if (isAnySending || !connected.equals(quietPeers)) {
+      quietPeers = isAnySending ? Set.of() : connected;
+      quietSinceMillis = nowMillis;
+    }
+    if (quietPeers.isEmpty() || nowMillis - quietSinceMillis < LOST_TARGET_DELAY_MILLIS) {
+      return;
+    }
+    if (!isAwaitingPeer()) {
+      isUnsaved |= exhaustedMembers.addAll(connected);
+    }
+    Set<DeviceId> members = new HashSet<>(knownMembers);
+    snapshot.getHousehold().getActiveMembers().forEach(member -> members.add(member.id()));
+    members.remove(replica.getDeviceId());
+    awaitedMembers = Set.copyOf(members);
+    members.removeAll(connected);
+    members.removeAll(exhaustedMembers);
+    if (members.isEmpty()) {
       LOG.warn("no member holds the changes that this device was waiting for; it stops waiting");
       enterState(new Ready());
     }
   }
 
-  private boolean holdsAllOfEveryMember(List<PeerSession> sessions) {
-    ReplicaSnapshot snapshot = replica.getSnapshot();
-    Set<DeviceId> exhausted = new HashSet<>(Set.of(replica.getDeviceId()));
-    for (PeerSession peer : sessions) {
-      if (!peer.isEstablished() || !snapshot.covers(peer.vector.getCompressed())) {
-        return false;
-      }
-      exhausted.add(peer.device);
-    }
-    return !sessions.isEmpty()
-        && exhausted.containsAll(knownMembers)
-        && snapshot.getHousehold().getActiveMembers().stream()
-            .allMatch(member -> exhausted.contains(member.id()));
+  /**
+   * Returns every other member once the connected ones have failed to end recovery. Thread-safe.
+   */
+  Set<DeviceId> getAwaitedMembers() {
+    return awaitedMembers;
   }
 
   /** Compares the replica with the target, and saves the state if it has changed. */
@@ -227,7 +257,8 @@ final class Recovery {
         .getStore()
         .write(
             List.of(
-                new Mutation(KEY, saved instanceof Ready ? null : encodeState(saved)),
+                new Mutation(
+                    KEY, saved instanceof Ready ? null : encodeState(saved, exhaustedMembers)),
                 new Mutation(BUNDLE_BASES_KEY, encodedBases)),
             true);
   }
@@ -241,7 +272,7 @@ final class Recovery {
     }
   }
 
-  private static State loadState(KeyValueStore store) {
+  private State loadState(KeyValueStore store) {
     try {
       byte[] saved = store.get(KEY);
       if (saved == null) {
@@ -251,17 +282,21 @@ final class Recovery {
       boolean isAwaitingPeer = reader.readBoolean();
       VersionVector target = reader.readVector();
       VersionVector required = reader.hasRemaining() ? reader.readVector() : target;
+      if (reader.hasRemaining()) {
+        exhaustedMembers.addAll(reader.readList(ByteReader::readDeviceId));
+      }
       return isAwaitingPeer ? new AwaitingPeer(target, required) : new CatchingUp(target, required);
     } catch (MalformedDataException e) {
       return NEW;
     }
   }
 
-  private static byte[] encodeState(State state) {
+  private static byte[] encodeState(State state, Set<DeviceId> exhaustedMembers) {
     return new ByteWriter()
         .writeBoolean(state instanceof AwaitingPeer)
         .writeVector(state.target())
         .writeVector(state.required())
+        .writeList(exhaustedMembers, ByteWriter::writeDeviceId)
         .toChecksummedArray();
   }
 }

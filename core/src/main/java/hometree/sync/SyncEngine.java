@@ -86,6 +86,7 @@ public final class SyncEngine {
   private final StatusExchange statusExchange;
   private final Inbox inbox;
   private final Readiness readiness;
+  private final LinkDemand linkDemand;
 
   /** Creates the engine of {@code replica}, which must have no other. */
   public SyncEngine(Replica replica) {
@@ -123,6 +124,7 @@ public final class SyncEngine {
     inbox = new Inbox(environment, uploader, new InboxHandler());
     readiness =
         new Readiness(replica, sessions, directory, recovery, expander, statusExchange, compactor);
+    linkDemand = new LinkDemand(replica, sessions, recovery);
     replica.setObserver(new Observer());
   }
 
@@ -153,6 +155,21 @@ public final class SyncEngine {
         .filter(peer -> changes.stream().allMatch(peer::covers))
         .map(peer -> peer.device)
         .toList();
+  }
+
+  /** Returns the members that must tell this device themselves that they have nothing more. */
+  public Set<DeviceId> listAwaitedMembers() {
+    return linkDemand.listAwaitedMembers();
+  }
+
+  /** Makes {@link #listAwaitedMembers} name every other member for a minute. */
+  public void awaitAllMembers() {
+    linkDemand.awaitAllMembers();
+  }
+
+  /** Returns the connected peers that store no changes, and therefore pass none on. */
+  public Set<DeviceId> getStalledPeers() {
+    return linkDemand.getStalledPeers();
   }
 
   /** Calls {@link #tick} until the result is closed. */
@@ -480,6 +497,7 @@ public final class SyncEngine {
       compactor.tick(now);
     }
     statusPublisher.tick(now);
+    linkDemand.tick(now);
   }
 
   private final class InboxHandler implements Inbox.Handler {

@@ -59,8 +59,9 @@ class RecoveryTest {
     assertThat(restarted.replica.getSnapshot().getFileCount()).isEqualTo(50_000);
   }
 
-  @Test
-  void recoveryEndsOnceNoMemberHoldsItsTarget() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryEndsOnceNoMemberHoldsItsTarget(boolean areMembersOnTogether) {
     List<Device> mesh = network.startMesh(3);
     for (Device device : mesh) {
       Member member = new Member(device.replica.getDeviceId(), "d" + mesh.indexOf(device), "");
@@ -90,6 +91,10 @@ class RecoveryTest {
     network.connect(recovering, network.start(2, backups.get(1)));
     network.runFor(10_000);
     assertThat(recovering.engine.isRecovering()).as("while a member is away").isTrue();
+    if (!areMembersOnTogether) {
+      recovering.isRunning = false;
+      recovering = network.start(1, TestNetwork.copyStore(recovering.replica.getStore()));
+    }
     network.connect(recovering, network.start(3, backups.get(2)));
     network.runFor(6000);
     assertThat(recovering.engine.isRecovering()).isFalse();

@@ -26,9 +26,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -284,7 +286,8 @@ final class LinkManager implements RouteService.Links {
               () -> {
                 connectListener.run();
                 peer.markDialable();
-              }));
+              }),
+          Hello.Purpose.SYNC);
     } catch (IOException e) {
       peer.recordFailure(e);
       if (!peer.isConnected()) {
@@ -328,18 +331,20 @@ final class LinkManager implements RouteService.Links {
   }
 
   @Override
-  public void establishLink(Peer peer, Connection connection) throws IOException {
+  public void establishLink(Peer peer, Connection connection, Hello.Purpose purpose)
+      throws IOException {
     boolean established = false;
     try {
       connection.attributeTo(peer.getTraffic());
       connection.setReadTimeout(Acceptor.HANDSHAKE_TIMEOUT);
       Hello hello =
           hellos
-              .createHello(Hello.Purpose.SYNC, peer)
+              .createHello(purpose, peer)
               .withKeyStatements(directory.getMembership().log().selectForHandshake());
       connection.sendFrame(hello.encode());
       Hello reply = Hello.read(connection);
       Link link = new Link(connection, hello.linkId(), reply.runId(), metadataBytes);
+      link.setBypass(purpose == Hello.Purpose.BYPASS);
       established = peer.arbitrate(link, isArbiter(peer), reply.lostLinkId());
       if (established) {
         threads.execute(() -> runLink(peer, link, reply));
@@ -387,10 +392,11 @@ final class LinkManager implements RouteService.Links {
       routes.getServer().serveStream(connection);
       return;
     }
-    if (connection.getRoute() instanceof Route.Chain) {
-      throw new ProtocolException("a link cannot use a tunnel, because members forward changes");
-    }
     Link link = new Link(connection, hello.linkId(), hello.runId(), metadataBytes);
+    link.setBypass(hello.purpose() == Hello.Purpose.BYPASS);
+    if (connection.getRoute() instanceof Route.Chain && !link.isBypass()) {
+      throw new ProtocolException("only a bypass link can use a tunnel");
+    }
     if (peer.arbitrate(link, isArbiter(peer), hello.lostLinkId())) {
       runLink(peer, link, hello);
     }
@@ -451,8 +457,23 @@ final class LinkManager implements RouteService.Links {
   private synchronized void addRunningLink(Link link, Hello peerHello, boolean isLocal) {
     runningLinks.put(link, isLocal);
     sendRetirements(link);
-    if (!link.isClosed()) {
-      routes.addLink(link, peerHello);
+    if (!link.isClosed() && !link.isBypass()) {
+      routes.addLink(link, peerHello, findRoutedLink(link.getDevice()).orElse(link));
+    }
+  }
+
+  /** Two running copies of {@code device} have a link each, and routes use the cheaper one. */
+  private Optional<Link> findRoutedLink(DeviceId device) {
+    return runningLinks.keySet().stream()
+        .filter(link -> link.getDevice().equals(device) && !link.isBypass() && !link.isClosed())
+        .max(Comparator.comparingInt(Peer::rankLink));
+  }
+
+  /** Call it periodically. */
+  void updateBypassLinks() {
+    TransportHandler current = handler;
+    if (current != null) {
+      routes.updateBypassLinks(current.listAwaitedMembers(), current.listStalledPeers());
     }
   }
 
@@ -460,8 +481,12 @@ final class LinkManager implements RouteService.Links {
     boolean wasAway = isAway();
     runningLinks.remove(link);
     if (runningLinks.keySet().stream()
-        .noneMatch(other -> other.getDevice().equals(link.getDevice()))) {
+        .noneMatch(other -> other.getDevice().equals(link.getDevice()) && !other.isBypass())) {
       routes.removeLink(link.getDevice());
+    } else if (link.isDirect()) {
+      findRoutedLink(link.getDevice())
+          .filter(other -> !other.isDirect())
+          .ifPresent(routes::routeOverLink);
     }
     if (wasAway && runningLinks.isEmpty()) {
       redialers.values().forEach(Redialer::dialNow); // Their timers were set for being away.

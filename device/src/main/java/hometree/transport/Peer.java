@@ -201,7 +201,7 @@ final class Peer {
    * Decides with the other side whether {@code link} is used, and adds it if so. One device of each
    * pair is the arbiter: it keeps a run's link for as long as that works, so the first link wins
    * when both sides dial at once, and it sends its verdict as the first frame. A direct link
-   * replaces a relayed one.
+   * replaces a relayed one, and either replaces a bypass link.
    *
    * @param peerLostLinkId a link that the peer has closed, though this side may not have noticed
    */
@@ -225,12 +225,16 @@ final class Peer {
     if (existing != null
         && !existing.isClosed()
         && existing.getId() != peerLostLinkId
-        && (existing.isDirect() || !link.isDirect())) {
+        && rankLink(existing) >= rankLink(link)) {
       return false;
     }
     link.send(ACCEPT_VERDICT); // Before other threads can queue frames on the link.
     replaceLink(link);
     return true;
+  }
+
+  static int rankLink(Link link) {
+    return link.isBypass() ? 0 : link.isDirect() ? 2 : 1;
   }
 
   private synchronized void replaceLink(Link link) throws IOException {

@@ -52,7 +52,7 @@ final class RouteService implements RelayPool.Listener {
     void serveSocket(MeteredSocket socket);
 
     /** Makes a link of {@code connection}, which this device has dialed, or closes it. */
-    void establishLink(Peer peer, Connection connection) throws IOException;
+    void establishLink(Peer peer, Connection connection, Hello.Purpose purpose) throws IOException;
   }
 
   private final DeviceId localDevice;
@@ -69,6 +69,7 @@ final class RouteService implements RelayPool.Listener {
   private final StreamDialer dialer;
   private final StreamServer server;
   private final InterfaceSelector interfaces;
+  private final BypassLinks bypassLinks;
   private final Set<Route.Relayed> reportedRelays = new HashSet<>();
 
   RouteService(
@@ -102,6 +103,7 @@ final class RouteService implements RelayPool.Listener {
         new StreamDialer(peers, directory, router, relays, addressDialer, hellos, sockets, threads);
     server = new StreamServer(router, dialer, threads, links::getHandler, links::serveSocket);
     interfaces = new InterfaceSelector(directory, dialer, hellos, threads);
+    bypassLinks = new BypassLinks(peers, threads, this::rankRoutes, this::dialBypassLink);
   }
 
   RelayPool getRelays() {
@@ -203,14 +205,28 @@ final class RouteService implements RelayPool.Listener {
     datagrams.handleDatagram(datagram, source, paths::handleProbe);
   }
 
-  void addLink(Link link, Hello peerHello) {
+  /** {@code routedLink} is the cheapest link to the device of {@code link}. */
+  void addLink(Link link, Hello peerHello, Link routedLink) {
     datagrams.addLink(link, hellos.getRunId(), peerHello);
-    router.addLink(link.getDevice(), link.getConnection().getRoute());
+    routeOverLink(routedLink);
     interfaces.forgetMeasurement(link.getDevice());
     handlePresenceChange(); // The link may have admitted the device.
     if (!link.isDirect() && localDevice.compareTo(link.getDevice()) < 0) {
       scheduleUpgrade(link, MIN_UPGRADE_DELAY);
     }
+  }
+
+  void routeOverLink(Link link) {
+    router.addLink(link.getDevice(), link.getConnection().getRoute());
+  }
+
+  /**
+   * Links to {@code awaited}, and to the members whose changes must pass one of {@code stalled}.
+   */
+  void updateBypassLinks(Set<DeviceId> awaited, Set<DeviceId> stalled) {
+    Set<DeviceId> required = new HashSet<>(awaited);
+    required.addAll(router.findDevicesBehind(stalled));
+    bypassLinks.updateLinks(required);
   }
 
   /** Reports that the last link to {@code device} has ended. */
@@ -295,7 +311,7 @@ final class RouteService implements RelayPool.Listener {
                 return;
               }
               try {
-                dialLink(peer, scope -> dialer.connectThroughNats(peer, scope));
+                dialLink(peer, Hello.Purpose.SYNC, scope -> dialer.connectThroughNats(peer, scope));
               } catch (IOException e) {
                 LOG.debug("the link to device {} stays relayed: {}", peer.getId(), e.toString());
                 scheduleUpgrade(
@@ -307,18 +323,30 @@ final class RouteService implements RelayPool.Listener {
 
   private void dialRelayedLink(Peer peer, Route.Relayed relay) {
     try {
-      dialLink(peer, scope -> dialer.connectThroughRelay(peer, relay, scope));
+      dialLink(peer, Hello.Purpose.SYNC, scope -> dialer.connectThroughRelay(peer, relay, scope));
     } catch (IOException e) {
       peer.recordFailure(e);
       relays.requestTest(relay);
     }
   }
 
-  private void dialLink(Peer peer, ConnectionRace.Attempt attempt) throws IOException {
+  private void dialBypassLink(Peer peer, Route route) throws IOException {
+    dialLink(
+        peer,
+        Hello.Purpose.BYPASS,
+        scope ->
+            route instanceof Route.Relayed relay
+                ? dialer.connectThroughRelay(peer, relay, scope)
+                : dialer.connectThroughChain(
+                    peer, (Route.Chain) route, Acceptor.HANDSHAKE_TIMEOUT, scope));
+  }
+
+  private void dialLink(Peer peer, Hello.Purpose purpose, ConnectionRace.Attempt attempt)
+      throws IOException {
     SocketRegistry scope = sockets.createChild();
     var timeout = threads.schedule(() -> scope.setEnabled(false), Acceptor.HANDSHAKE_TIMEOUT);
     try {
-      links.establishLink(peer, attempt.connect(scope));
+      links.establishLink(peer, attempt.connect(scope), purpose);
     } catch (IOException e) {
       scope.setEnabled(false);
       throw e;

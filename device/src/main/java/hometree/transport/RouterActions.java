@@ -46,7 +46,7 @@ record RouterActions(
   @Override
   public void closeRelayedLink(DeviceId neighbor) {
     peers.getPeer(neighbor).listLinks().stream()
-        .filter(link -> !link.isDirect())
+        .filter(link -> !link.isDirect() && !link.isBypass())
         .forEach(link -> link.close("another link leads to this device"));
   }
 }

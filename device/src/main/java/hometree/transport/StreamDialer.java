@@ -89,6 +89,13 @@ final class StreamDialer {
     return connectOver(relays.connect(relay, peer.getId(), scope), peer);
   }
 
+  /** Returns a TLS connection to {@code peer} through {@code chain}, before any hello. */
+  Connection connectThroughChain(
+      Peer peer, Route.Chain chain, Duration timeout, SocketRegistry scope) throws IOException {
+    List<DeviceId> path = Stream.concat(chain.members().stream(), Stream.of(peer.getId())).toList();
+    return connectOver(new TunnelSocket(openTunnel(path, timeout, scope), chain), peer);
+  }
+
   /** Returns a TLS connection to {@code peer} by a simultaneous open, before any hello. */
   Connection connectThroughNats(Peer peer, SocketRegistry scope) throws IOException {
     return connectOver(puncher.requestSocket(peer, scope), peer);
@@ -153,12 +160,8 @@ final class StreamDialer {
       case Route.Direct _ -> connectDirectly(peer, timeout, scope);
       case Route.Relayed relay ->
           exchangeHellos(connectThroughRelay(peer, relay, scope), peer, hello, timeout);
-      case Route.Chain chain -> {
-        List<DeviceId> path =
-            Stream.concat(chain.members().stream(), Stream.of(peer.getId())).toList();
-        MeteredSocket tunnel = new TunnelSocket(openTunnel(path, timeout, scope), chain);
-        yield exchangeHellos(connectOver(tunnel, peer), peer, hello, timeout);
-      }
+      case Route.Chain chain ->
+          exchangeHellos(connectThroughChain(peer, chain, timeout, scope), peer, hello, timeout);
     };
   }
 

@@ -209,6 +209,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
     network.refreshHosts();
     links.refreshLastSeen();
     getRelays().updateSelection();
+    links.updateBypassLinks();
   }
 
   /** Dials at once if a route to the members or an address has appeared. */

@@ -4,6 +4,7 @@ import hometree.content.ContentStream;
 import hometree.model.DeviceId;
 import hometree.transport.channel.Link;
 import hometree.transport.membership.RetirementNotice;
+import java.util.Set;
 
 /** Serves the connections that a {@link Transport} has authorized, each on a thread of its own. */
 public interface TransportHandler {
@@ -22,6 +23,16 @@ public interface TransportHandler {
 
   /** Returns whether this device's link limits a replication backlog. Never blocks. */
   boolean isBacklogOnSlowLink();
+
+  /** Returns the members to which this device needs a link of its own. Never blocks. */
+  default Set<DeviceId> listAwaitedMembers() {
+    return Set.of();
+  }
+
+  /** Returns the neighbors that pass no changes on. Never blocks. */
+  default Set<DeviceId> listStalledPeers() {
+    return Set.of();
+  }
 
   /** Serves a member's content requests until {@code stream} ends. */
   void serveContent(DeviceId device, ContentStream stream);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
 import hometree.model.Revision;
+import hometree.replica.RollbackStatus;
 import hometree.scan.status.VolumeStatus.State;
 import hometree.store.KeyValueStore;
 import hometree.tree.identity.Edges;
@@ -264,7 +265,7 @@ class RestoredStateTest extends IdentityTestBase {
     laptop.isRecovering = true;
     laptop.startFrom(backup);
     if (isReadOnly) {
-      laptop.replica.getRollbackStatus().markSuspected();
+      laptop.replica.getRollbackStatus().markSuspected(1);
     }
     laptop.isRecovering = false;
 
@@ -293,6 +294,50 @@ class RestoredStateTest extends IdentityTestBase {
     laptop.start();
     assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
     assertThat(laptop.readText("trip/new")).isEqualTo("hotel\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskThatReturnsAfterTheRestoreWasSettledDoesNotWait(boolean isAccepted) throws Exception {
+    runAndScan("echo hotel > a/trip/new");
+    laptop.close();
+    runScript("mv a absent");
+    laptop.startFrom(backup);
+    RollbackStatus status = laptop.replica.getRollbackStatus();
+    status.markSuspected(1);
+    if (isAccepted) {
+      status.acceptLoss();
+    } else {
+      status.markCaughtUpWith(nas.replica.getDeviceId(), List.of());
+      status.update();
+    }
+    laptop.close();
+    runScript("mv absent a");
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    assertThat(laptop.replica.getRollbackStatus().isRestricted()).isFalse();
+    assertThat(laptop.readText("trip/new")).isEqualTo("hotel\n");
+
+    backup = laptop.copyStore();
+    runScript("echo dunes > a/trip/later");
+    scanAndRestore();
+    assertThat(laptop.rescan().state()).as("after another restore").isEqualTo(State.WAITING);
+    assertThat(laptop.replica.getRollbackStatus().isRestricted()).isTrue();
+  }
+
+  @Test
+  void lossStaysPendingAfterARestartWithoutTheDisk() throws Exception {
+    runScript("echo hotel > a/trip/new");
+    scanAndRestore();
+    assertThat(laptop.rescan().state()).isEqualTo(State.WAITING);
+    laptop.close();
+    runScript("mv a absent");
+    laptop.start();
+
+    assertThat(laptop.replica.getRollbackStatus().hasPendingLoss()).isTrue();
+    laptop.receiveFrom(nas);
+    assertThat(laptop.replica.getRollbackStatus().isRestricted()).isFalse();
   }
 
   @Test

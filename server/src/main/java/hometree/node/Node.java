@@ -47,12 +47,16 @@ public final class Node implements AutoCloseable {
   private final NodeJobs jobs;
 
   private Node(
-      Path home, TransportOptions options, boolean isDamageSuspected, Resources resources) {
+      Path home,
+      @Nullable Path userStateDirectory,
+      TransportOptions options,
+      boolean isDamageSuspected,
+      Resources resources) {
     this.resources = resources;
     storage = StorageStage.open(home, isDamageSuspected, scheduler, resources);
     peers = PeerStage.open(storage, options, resources);
     LegacyAnchors.writeAnchorsOnce(storage.replica(), peers.engine());
-    volumes = VolumeStage.open(storage, peers, scheduler, resources);
+    volumes = VolumeStage.open(storage, peers, userStateDirectory, scheduler, resources);
     content = ContentStage.open(storage, peers, volumes, scheduler, resources);
     jobs = new NodeJobs(storage, peers, volumes, content, scheduler, resources);
     jobs.start();
@@ -88,10 +92,22 @@ public final class Node implements AutoCloseable {
    * {@code isDamageSuspected}: it then verifies the store and rebuilds the index.
    */
   public static Node start(Path home, TransportOptions options, boolean isDamageSuspected) {
+    return start(home, null, options, isDamageSuspected);
+  }
+
+  /**
+   * As the other forms. {@code userStateDirectory} is outside {@code home}, and gets the evidence
+   * by which a start tells a restore of {@code home} from a move.
+   */
+  public static Node start(
+      Path home,
+      @Nullable Path userStateDirectory,
+      TransportOptions options,
+      boolean isDamageSuspected) {
     Resources resources = new Resources();
     Path manifest = StateDirectory.getIndexManifestPath(home);
     try {
-      return new Node(home, options, isDamageSuspected, resources);
+      return new Node(home, userStateDirectory, options, isDamageSuspected, resources);
     } catch (RuntimeException | InternalError e) {
       boolean hadImage = Files.exists(manifest);
       resources.close();
@@ -105,7 +121,7 @@ public final class Node implements AutoCloseable {
         throw e;
       }
       LoggerFactory.getLogger(Node.class).warn("starting again to repair damage: {}", e.toString());
-      return start(home, options, true);
+      return start(home, userStateDirectory, options, true);
     }
   }
 
@@ -175,6 +191,10 @@ public final class Node implements AutoCloseable {
     return content.pins();
   }
 
+  DeviceRegistry getDeviceRegistry() {
+    return peers.devices();
+  }
+
   /** Never waits. */
   public NodeStatus getStatus() {
     // Read before the snapshot, so that "ready" and "not scanning" are true of that snapshot.
@@ -185,7 +205,7 @@ public final class Node implements AutoCloseable {
     DeviceStatus local = all.stream().filter(DeviceStatus::local).findAny().orElseThrow();
     List<String> warnings = new ArrayList<>(peers.devices().findWarnings(all));
     if (storage.replica().getRollbackStatus().isRestricted()) {
-      warnings.add(SessionGate.SUSPECTED_ROLLBACK_MESSAGE);
+      warnings.add(peers.gate().describeRestriction());
     }
     warnings.addAll(peers.recovery().findWarnings());
     warnings.addAll(peers.gate().findWarnings());

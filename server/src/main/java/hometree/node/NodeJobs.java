@@ -34,6 +34,7 @@ record NodeJobs(
                 new PeerHandler(
                     storage.replica(),
                     peers.engine(),
+                    peers.gate(),
                     content.service(),
                     volumes.uploads(),
                     peers.invitations(),

@@ -10,6 +10,7 @@ import hometree.transport.TransportHandler;
 import hometree.transport.channel.Link;
 import hometree.transport.membership.RetirementNotice;
 import hometree.upload.UploadService;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 record PeerHandler(
     Replica replica,
     SyncEngine engine,
+    SessionGate gate,
     ContentService content,
     UploadService uploads,
     InvitationService invitations,
@@ -53,6 +55,16 @@ record PeerHandler(
   }
 
   @Override
+  public Set<DeviceId> listAwaitedMembers() {
+    return engine.listAwaitedMembers();
+  }
+
+  @Override
+  public Set<DeviceId> listStalledPeers() {
+    return engine.getStalledPeers();
+  }
+
+  @Override
   public void serveContent(DeviceId device, ContentStream stream) {
     content.serveStream(device, stream);
   }
@@ -64,7 +76,11 @@ record PeerHandler(
 
   @Override
   public byte[] answerJoin(byte[] publicKey, byte[] request) {
-    return invitations.admitDevice(publicKey, JoinMessages.Request.decode(request)).encode();
+    Runnable awaitWitnesses = gate.startWrite();
+    byte[] answer =
+        invitations.admitDevice(publicKey, JoinMessages.Request.decode(request)).encode();
+    awaitWitnesses.run();
+    return answer;
   }
 
   private String getDeviceName(Link link) {

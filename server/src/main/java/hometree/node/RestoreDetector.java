@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +36,9 @@ final class RestoreDetector implements AutoCloseable {
     file = home.resolve(FILE_NAME);
     fileSystem = Platform.detectPlatform().openVolume(home);
     this.status = status;
-    if (isCopy()) {
-      status.markSuspected();
+    String copy = describeCopy();
+    if (copy != null) {
+      status.markSuspected(copy.hashCode());
     }
   }
 
@@ -66,16 +68,20 @@ final class RestoreDetector implements AutoCloseable {
     renewFile();
   }
 
-  /** Version 0.2.0 wrote no file, and a power loss can leave it empty or filled with zeros. */
-  private boolean isCopy() {
+  /**
+   * Returns the recorded and the present identity if they differ, and otherwise null. Version 0.2.0
+   * wrote no file, and a power loss can leave it empty or filled with zeros.
+   */
+  private @Nullable String describeCopy() {
     try {
       String recorded = Files.readString(file, ISO_8859_1).trim();
-      return !recorded.isEmpty() && !recorded.equals(readIdentity());
+      String present = readIdentity();
+      return recorded.isEmpty() || recorded.equals(present) ? null : recorded + " " + present;
     } catch (NoSuchFileException e) {
-      return false;
+      return null;
     } catch (IOException e) {
       LOG.warn("cannot read {}: {}", file, e.toString());
-      return true;
+      return e.toString();
     }
   }
 

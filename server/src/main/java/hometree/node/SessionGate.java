@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class SessionGate {
   /** The HTTP header that carries the token. */
   public static final String HEADER = "Hometree-Session";
-
-  static final String SUSPECTED_ROLLBACK_MESSAGE =
-      "this device's state directory was restored or copied, so it is restricted until it"
-          + " has synced with a peer: let it sync, or repeat any later \"hometree lan revoke\","
-          + " \"volume edit\" and \"volume exclude\" and run \"hometree sync accept-stale\"";
 
   /** Longer than the start-up grace, so that a request right after a start succeeds. */
   static final Duration DEFAULT_TIMEOUT = Duration.ofMillis(1500);
@@ -53,7 +49,7 @@ public final class SessionGate {
   private volatile VersionVector refused = VersionVector.EMPTY;
   private VersionVector lost = VersionVector.EMPTY;
   private volatile BooleanSupplier hasReadWitnesses = () -> true;
-  private volatile Runnable witnessEdit = () -> {};
+  private volatile Supplier<Runnable> witnessRequest = () -> () -> {};
   private volatile VersionVector waived;
   private volatile IssuedToken lastIssued;
 
@@ -92,9 +88,13 @@ public final class SessionGate {
    * restore. That is known only while all of them are connected.
    */
   public boolean namesLostChange(@Nullable String token) {
-    return !engine.isRecovering()
-        && !coversToken(token)
-        && Futures.awaitResult(engine.probePeers()).peers().values().stream()
+    if (engine.isRecovering() || coversToken(token)) {
+      return false;
+    }
+    if (engine.getStatus().missingChanges() == 0) {
+      engine.awaitAllMembers();
+    }
+    return Futures.awaitResult(engine.probePeers()).peers().values().stream()
             .allMatch(peer -> peer.isConnected() && peer.changesAhead() == 0)
         && !coversToken(token);
   }
@@ -115,7 +115,7 @@ public final class SessionGate {
     awaitWitnesses();
     awaitCondition(
         () -> !replica.getRollbackStatus().isRestricted(),
-        () -> new HometreeException(ErrorCode.REPLICA_BEHIND, SUSPECTED_ROLLBACK_MESSAGE));
+        () -> new HometreeException(ErrorCode.REPLICA_BEHIND, describeRestriction()));
     awaitVector(VersionVector.EMPTY);
   }
 
@@ -125,42 +125,53 @@ public final class SessionGate {
    */
   public void awaitCurrentTree() {
     RollbackStatus status = replica.getRollbackStatus();
-    if (status.isRestricted()
-        && status.isProven()
-        && !status.isScanAccepted()
-        && (status.hadOtherMembers()
-            || replica.getSnapshot().getHousehold().getActiveMembers().size() > 1)) {
-      awaitConfirmedState();
-    }
+    awaitCondition(
+        () -> !status.hasPendingLoss() || status.isAnyVolumeAccepted() || !status.hasOtherMembers(),
+        () -> new HometreeException(ErrorCode.REPLICA_BEHIND, describeRestriction()));
+  }
+
+  /** Returns why {@link RollbackStatus#isRestricted} holds, and what ends that. */
+  String describeRestriction() {
+    RollbackStatus status = replica.getRollbackStatus();
+    String awaitedNames =
+        status.listAwaitedMembers().stream()
+            .map(replica.getSnapshot().getHousehold()::getDeviceName)
+            .sorted()
+            .collect(Collectors.joining(", "));
+    return "this device's state directory was restored or copied, so it is restricted until it"
+        + (status.hasPendingLoss() && !awaitedNames.isEmpty()
+            ? " has its lost changes back or has synced with " + awaitedNames
+            : " has synced with a peer")
+        + ": let it sync, or repeat any later \"hometree lan revoke\", \"volume edit\" and"
+        + " \"volume exclude\" and run \"hometree sync accept-stale\"";
   }
 
   /** Treats {@code token} as evidence of a rollback if it names a lost change of this device. */
   public void detectRollback(@Nullable String token) {
-    if (token == null || replica.getRollbackStatus().isKnown()) {
-      return;
-    }
     ReplicaSnapshot snapshot = replica.getSnapshot();
     for (Id change : findMissing(snapshot, decodeTokenIfValid(token))) {
       StreamHeader header = snapshot.findStreamHeader(change.stream());
-      if (header != null && header.device().equals(replica.getDeviceId())) {
-        reportHeldChanges(VersionVector.of(List.of(change)));
+      if (header != null
+          && header.device().equals(replica.getDeviceId())
+          && !StreamHeader.isDriveStream(change.stream())) {
+        reportWitness(
+            Id.NONE, new Witness(0, VersionVector.of(List.of(change)), false, Set.of(), Set.of()));
       }
     }
   }
 
-  /** Restricts this device if it lacks a part of {@code held}, which its store once had. */
-  synchronized void reportHeldChanges(VersionVector held) {
-    List<Id> missing = findMissing(replica.getSnapshot(), held);
-    if (!missing.isEmpty()) {
-      lost = lost.join(VersionVector.of(missing));
-      replica.getRollbackStatus().markProven();
-      replica.getRollbackStatus().markSuspected();
-    }
+  /** See {@link RollbackStatus#reportWitness}. */
+  synchronized void reportWitness(Id volume, Witness witness) {
+    VersionVector missing = VersionVector.of(findMissing(replica.getSnapshot(), witness.vector()));
+    lost = lost.join(missing);
+    replica
+        .getRollbackStatus()
+        .reportWitness(volume, missing, witness.hasOtherMembers(), witness.members());
   }
 
   void setWitness(RollbackWitness witness) {
     hasReadWitnesses = witness::hasReadFiles;
-    witnessEdit = witness::recordEdit;
+    witnessRequest = witness::startRequest;
   }
 
   /**
@@ -168,19 +179,23 @@ public final class SessionGate {
    * this call, the result first leaves evidence of it outside the state directory.
    */
   public Supplier<String> witnessChanges(Supplier<String> session) {
-    long commitCount = replica.getLocalCommitCount();
+    Runnable awaitWitnesses = startWrite();
     return () -> {
-      if (replica.getLocalCommitCount() != commitCount) {
-        witnessEdit.run();
-      }
+      awaitWitnesses.run();
       return session.get();
     };
   }
 
-  /** Waits until the volumes have been searched for evidence of a rollback, or a peer has. */
+  /** See {@link RollbackWitness#startRequest}. */
+  Runnable startWrite() {
+    return witnessRequest.get();
+  }
+
+  /** Waits until the volumes have been searched for evidence of a rollback, or all peers have. */
   void awaitWitnesses() {
+    RollbackStatus status = replica.getRollbackStatus();
     awaitCondition(
-        () -> replica.getRollbackStatus().isKnown() || hasReadWitnesses.getAsBoolean(),
+        () -> hasReadWitnesses.getAsBoolean() || (status.isKnown() && status.hasCaughtUpWithAll()),
         () ->
             new HometreeException(
                 ErrorCode.REPLICA_BEHIND,
@@ -236,7 +251,11 @@ public final class SessionGate {
   /** Ends recovery and waives {@code requestToken} and every token refused so far, durably. */
   public synchronized void acceptStale(@Nullable String requestToken) {
     VersionVector requested =
-        waived.join(refused).join(lost).join(decodeTokenIfValid(requestToken));
+        waived
+            .join(refused)
+            .join(lost)
+            .join(replica.getRollbackStatus().getLostChanges())
+            .join(decodeTokenIfValid(requestToken));
     ReplicaSnapshot snapshot = replica.getSnapshot();
     VersionVector waiver =
         VersionVector.of(
@@ -244,7 +263,6 @@ public final class SessionGate {
     replica.getStore().putDurably(WAIVER_KEY, new ByteWriter().writeVector(waiver).toByteArray());
     waived = waiver;
     engine.acceptStale();
-    replica.getRollbackStatus().clearSuspicion();
   }
 
   /**

@@ -11,7 +11,9 @@ import hometree.scan.SystemEnvironment;
 import hometree.scan.VolumeManager;
 import hometree.tree.service.Tree;
 import hometree.upload.UploadService;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The third stage of a start: the tree, and everything that scans or writes a volume. */
 record VolumeStage(
@@ -24,7 +26,11 @@ record VolumeStage(
     ComparerJob comparer) {
 
   static VolumeStage open(
-      StorageStage storage, PeerStage peers, Scheduler scheduler, Resources resources) {
+      StorageStage storage,
+      PeerStage peers,
+      @Nullable Path userStateDirectory,
+      Scheduler scheduler,
+      Resources resources) {
     Replica replica = storage.replica();
     Tree tree = resources.add(Tree.start(replica));
     // The rescans of a start would take half of the processors from the first page.
@@ -63,7 +69,16 @@ record VolumeStage(
                 peers.transport()::openUploadStream,
                 scheduler));
     RollbackWitness witness =
-        resources.add(new RollbackWitness(replica, peers.gate(), volumes::listActivities));
+        resources.add(
+            new RollbackWitness(
+                replica,
+                peers.gate(),
+                peers.devices(),
+                volumes::listActivities,
+                userStateDirectory == null
+                    ? null
+                    : new UserWitnessFile(
+                        userStateDirectory, storage.directory().getPath(), replica.getDeviceId())));
     peers.gate().setWitness(witness);
     ComparerJob comparer =
         resources.add(

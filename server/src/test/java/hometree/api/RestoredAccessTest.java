@@ -9,6 +9,7 @@ import hometree.api.lan.SharedAuthorities;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Body;
+import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -16,6 +17,7 @@ import hometree.model.RecordKey;
 import hometree.model.VersionVector;
 import hometree.node.Node;
 import hometree.node.SessionGate;
+import hometree.replica.RollbackStatus;
 import hometree.scan.status.IgnoreOptions;
 import hometree.store.DirectoryTrees;
 import java.io.IOException;
@@ -36,6 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restrictions of paired clients after a restore or a failed write. */
@@ -100,6 +103,8 @@ class RestoredAccessTest extends PairedClientFixture {
     other.get("/v1/list").requireJson();
     revokeTablet();
     device.close();
+    // The witness would return the revocation.
+    Files.delete(disk.resolve(".hometree/witness"));
     if (!isInPlace) {
       DirectoryTrees.deleteRecursively(device.home());
     }
@@ -184,15 +189,17 @@ class RestoredAccessTest extends PairedClientFixture {
   @Test
   void revocationSurvivesTheRollbackOfAFileSystemSnapshot() throws IOException {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
+    TestClient other = pairClient("other", CHILD_FOLDERS);
     Path backup = createBackup();
     revokeTablet();
     rollBackSnapshot(backup);
 
-    tablet.get("/v1/list").assertProblem(503, "replica_behind");
-    restartDevice();
-    tablet.get("/v1/list").assertProblem(503, "replica_behind");
+    for (int startCount = 0; startCount < 2; startCount++) {
+      other.get("/v1/list").assertProblem(503, "replica_behind");
+      assertThat(tablet.get("/v1/list").getStatus()).isIn(401, 503);
+      restartDevice();
+    }
 
-    revokeTablet();
     owner.send("POST", "/v1/sync/accept-stale", "").requireJson();
     restartDevice();
     tablet.get("/v1/list").assertProblem(401, "unauthorized");
@@ -325,7 +332,7 @@ class RestoredAccessTest extends PairedClientFixture {
     byte[] before = Files.readAllBytes(witness);
     long startNanos = System.nanoTime();
     owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
-    if (System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(25)) {
+    if (System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(1)) {
       // The response does not wait longer for a slow disk.
       waitUntil("the witness is written", () -> !Arrays.equals(readBytes(witness), before));
     }
@@ -370,6 +377,57 @@ class RestoredAccessTest extends PairedClientFixture {
     rollBackSnapshot(backup);
 
     owner.get("/v1/list?path=/Shared").assertProblem(503, "replica_behind");
+  }
+
+  @Test
+  void retirementSurvivesARestoreWithoutAPeer() throws IOException {
+    device.enrolDevice(temporary.resolve("laptop"), "laptop").close();
+    Path backup = createBackup();
+    DeviceId laptop = device.node().retireDevice("laptop").id();
+    restoreInPlace(backup);
+
+    waitUntil("the witness returns the retirement", () -> device.node().isRetired(laptop));
+  }
+
+  @Test
+  void restoredDeviceWaitsForAMemberThatJoinedAfterTheBackup() throws IOException {
+    device.enrolDevice(temporary.resolve("laptop"), "laptop").close();
+    Path backup = createBackup();
+    device.enrolDevice(temporary.resolve("desktop"), "desktop").close();
+    restoreInPlace(backup);
+    RollbackStatus status = device.node().getReplica().getRollbackStatus();
+    waitUntil("the witness is read", status::isProven);
+
+    try (TestDevice laptop = TestDevice.start(temporary.resolve("laptop"))) {
+      DeviceId laptopId = laptop.node().getReplica().getDeviceId();
+      waitUntil("the laptop has nothing more", () -> status.hasCaughtUpWith(laptopId));
+      owner.get("/v1/list?path=/Shared").assertProblem(503, "replica_behind");
+      try (TestDevice _ = TestDevice.start(temporary.resolve("desktop"))) {
+        waitUntil("the tree is shown", () -> owner.get("/v1/list").getStatus() == 200);
+      }
+    }
+  }
+
+  @Test
+  void lossIsSettledByMembersThatConnectInDifferentRuns() throws IOException {
+    List<String> members = List.of("laptop", "desktop");
+    members.forEach(name -> device.enrolDevice(temporary.resolve(name), name).close());
+    Path backup = createBackup();
+    owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
+    restoreInPlace(backup);
+
+    for (String name : members) {
+      RollbackStatus status = device.node().getReplica().getRollbackStatus();
+      waitUntil("the loss is known", status::isProven);
+      owner.get("/v1/list").assertProblem(503, "replica_behind");
+      try (TestDevice member = TestDevice.start(temporary.resolve(name))) {
+        DeviceId id = member.node().getReplica().getDeviceId();
+        waitUntil(name + " has nothing more", () -> status.hasCaughtUpWith(id));
+      }
+      restartDevice();
+    }
+
+    assertThat(owner.get("/v1/list?path=/Shared").getText()).contains("Songs");
   }
 
   @Test
@@ -484,9 +542,9 @@ class RestoredAccessTest extends PairedClientFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void revocationThatNoDiskTakesOutlastsARestartOnlyThroughAPeer(boolean hasPeer)
-      throws IOException {
+  @CsvSource({"false,false", "true,false", "false,true"})
+  void revocationThatTheStateDiskRefusesOutlastsARestartThroughAPeerOrAVolume(
+      boolean hasPeer, boolean isVolumeWritable) throws IOException {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
     try (TestDevice laptop = device.enrolDevice(temporary.resolve("laptop"), "laptop")) {
       laptop.node().setPaused(!hasPeer);
@@ -506,25 +564,33 @@ class RestoredAccessTest extends PairedClientFixture {
         Files.copy(file, temporary.resolve(file.getFileName()));
         replaceWithDirectory(file);
       }
+      Path witness = disk.resolve(".hometree/witness");
+      waitUntil("the witness exists", () -> Files.exists(witness));
+      byte[] atCrash = Files.readAllBytes(witness);
 
       assertThat(owner.send("DELETE", "/v1/lan/clients?name=tablet", "").getText())
           .contains("storage_failure");
+      if (isVolumeWritable) {
+        atCrash = Files.readAllBytes(witness);
+      }
       if (hasPeer) {
         waitUntil("the peer knows", () -> !laptop.node().getRevokedClients().isEmpty());
       }
       device.close();
+      Files.write(witness, atCrash);
       for (Path file : files) {
         Files.delete(file);
         Files.move(temporary.resolve(file.getFileName()), file);
       }
       restartDevice();
 
-      if (hasPeer) {
-        waitUntil("the peer returns it", () -> !device.node().getRevokedClients().isEmpty());
+      if (hasPeer || isVolumeWritable) {
+        waitUntil("it returns", () -> !device.node().getRevokedClients().isEmpty());
         // Applying a revocation aborts all connections, which must precede the test's requests.
         owner.get("/v1/lan").requireJson();
       }
-      assertThat(tablet.get("/v1/list").getStatus()).isEqualTo(hasPeer ? 401 : 200);
+      assertThat(tablet.get("/v1/list").getStatus())
+          .isEqualTo(hasPeer || isVolumeWritable ? 401 : 200);
     }
   }
 

@@ -103,9 +103,13 @@ public final class CommandContext {
         : platform.getUserDataDirectory(environment).resolve("hometree");
   }
 
+  /** Returns the directory of what a restore of the state directory must not restore too. */
+  Path getUserStateDirectory() {
+    return environment.getDirectory("XDG_STATE_HOME", ".local/state").resolve("hometree");
+  }
+
   SessionFile getSessionFile() {
-    Path stateDirectory = environment.getDirectory("XDG_STATE_HOME", ".local/state");
-    return new SessionFile(stateDirectory.resolve("hometree/sessions"), getHome());
+    return new SessionFile(getUserStateDirectory().resolve("sessions"), getHome());
   }
 
   /**

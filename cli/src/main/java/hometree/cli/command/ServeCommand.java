@@ -85,7 +85,7 @@ final class ServeCommand implements Callable<Integer> {
   /** Returns true after a signal, and false if the store must be opened again. */
   private boolean runDevice(
       Path home, TransportOptions options, @Nullable Address api, ShutdownSignal shutdownSignal) {
-    try (Node node = Node.start(home, options, hasRestarted)) {
+    try (Node node = Node.start(home, context.getUserStateDirectory(), options, hasRestarted)) {
       if (!hasRestarted) {
         runDespiteFullDisk("open the log files", () -> Logging.logToFiles(home));
       }

@@ -32,6 +32,10 @@ final class VolumeCommand {
           + " as root, or else raise -Xmx, and restart hometree";
 
   private static final String VOLUME_DESCRIPTION = "A name, DEVICE/NAME or ID.";
+
+  /** How long peers have to supply what an added volume waits for, before that is reported. */
+  private static final Duration PEER_WAIT_TIMEOUT = Duration.ofSeconds(20);
+
   private static final int MAX_EXAMPLE_PATHS = 5;
 
   static final class InclusionOptions {
@@ -122,8 +126,11 @@ final class VolumeCommand {
     String id = created.path("id").asText();
     JsonNode volume;
     try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
+      long waitDeadlineNanos = System.nanoTime() + PEER_WAIT_TIMEOUT.toNanos();
       for (volume = fetchVolume(id);
-          !volume.hasNonNull("last_scan") && !isStopped(volume);
+          !volume.hasNonNull("last_scan")
+              && (!isStopped(volume)
+                  || (isWaiting(volume) && System.nanoTime() - waitDeadlineNanos < 0));
           volume = fetchVolume(id)) {
         showScanProgress(progress, volume);
       }
@@ -377,7 +384,12 @@ final class VolumeCommand {
   }
 
   private static boolean isStopped(JsonNode volume) {
-    return List.of("unavailable", "old_copy", "failed").contains(volume.path("state").asText());
+    return isWaiting(volume)
+        || List.of("unavailable", "old_copy", "failed").contains(volume.path("state").asText());
+  }
+
+  private static boolean isWaiting(JsonNode volume) {
+    return volume.path("state").asText().equals("waiting");
   }
 
   private static String formatOptionalCount(JsonNode count) {

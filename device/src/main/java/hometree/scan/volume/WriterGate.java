@@ -1,17 +1,17 @@
 package hometree.scan.volume;
 
 import hometree.index.ReplicaSnapshot;
-import hometree.model.DeviceId;
 import hometree.model.HometreeException;
-import hometree.model.Member;
 import hometree.model.RecordKey;
+import hometree.model.VersionVector;
 import hometree.model.Volume;
 import hometree.replica.Replica;
+import hometree.replica.RollbackStatus;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.status.ScanStoppedException;
 import hometree.scan.status.VolumeStatus.State;
+import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +24,10 @@ final class WriterGate {
   private static final int MAX_CLAIMS = 2;
 
   private final Replica replica;
+  private final RollbackStatus status;
   private final Attachment attachment;
   private final VolumeWriter writer;
   private final Runnable updateBundle;
-  private volatile boolean isAccepted;
   private int claimCount;
   private @Nullable Marker awaitedMarker;
 
@@ -36,6 +36,7 @@ final class WriterGate {
 
   WriterGate(Replica replica, Attachment attachment, VolumeWriter writer, Runnable updateBundle) {
     this.replica = replica;
+    status = replica.getRollbackStatus();
     this.attachment = attachment;
     this.writer = writer;
     this.updateBundle = updateBundle;
@@ -51,33 +52,30 @@ final class WriterGate {
     String importFailure = isBehind(marker) ? writer.importCommits() : null;
     boolean isBehind = isBehind(marker);
     // A drive's marker names a change before the store has it.
-    if (marker != null
-        && isBehind
-        && isOwn(marker)
-        && !volume.portable()
-        && !marker.lastChange().isNone()) {
-      replica.getRollbackStatus().markBehindMarker();
+    if (marker != null && isOwn(marker) && !volume.portable()) {
+      status.reportMarker(
+          attachment.volume(),
+          isBehind && !marker.lastChange().isNone()
+              ? VersionVector.of(List.of(marker.lastChange()))
+              : VersionVector.EMPTY);
     }
     if (hasLostRestriction(marker)) {
-      throw createWait(
+      throw startWait(
           "this device was restored, may have lost a `volume edit` that excluded files, and waits for a peer; to scan now, repeat any such edit and",
           volume);
     }
-    if (replica.getRollbackStatus().isSuspected()
-        && (replica.getRollbackStatus().hadOtherMembers()
-            || streamOtherMembers().findAny().isPresent())
-        && !isAccepted) {
-      throw createWait("this device was restored, and waits for a peer; to scan now,", volume);
+    if (status.delaysScans() && !isAccepted()) {
+      throw startWait("this device was restored, and waits for a peer; to scan now,", volume);
     }
     if (marker != null && isBehind) {
       if (!isOwn(marker) && !marker.equals(awaitedMarker)) {
         // Another device may have sent the change to a member since this one last synced with it.
         awaitedMarker = marker;
-        replica.getRollbackStatus().forgetCaughtUpPeers();
+        status.forgetCaughtUpPeers();
       }
       // This device's own import may have failed for lack of space.
       if (!areChangesLost(marker) || (importFailure != null && isOwn(marker))) {
-        throw createWait(
+        throw startWait(
             describeMissingChanges(marker)
                 + (importFailure == null ? "" : " (" + importFailure + ")")
                 + "; to scan without them,",
@@ -130,15 +128,18 @@ final class WriterGate {
     writer.observeMarker(marker);
     writer.importCommits();
     writer.claimVolume(root, true);
-    isAccepted = true;
-    replica.getRollbackStatus().markScanAccepted();
+    status.markVolumeAccepted(attachment.volume());
+  }
+
+  private boolean isAccepted() {
+    return status.isVolumeAccepted(attachment.volume());
   }
 
   /** Returns whether a restore may have undone a restriction of the options. Thread-safe. */
   boolean hasLostRestriction(@Nullable Marker marker) {
     // The marker is no evidence if it is read-only, was restored too, or is another host's.
     return attachment.options().includesAnyClass()
-        && ((!isAccepted && replica.getRollbackStatus().isSuspected())
+        && ((!isAccepted() && status.isSuspected())
             || (marker != null
                 && marker.volume().equals(attachment.volume())
                 && isOwn(marker)
@@ -147,11 +148,21 @@ final class WriterGate {
 
   /** Returns whether neither the writer of {@code marker} nor any member can supply its changes. */
   private boolean areChangesLost(Marker marker) {
-    return (isOwn(marker)
-            ? !hasBeenCurrent
-            : !replica.getSnapshot().getHousehold().isActive(marker.writer()))
-        && ((isOwn(marker) && replica.getRollbackStatus().isLossAccepted())
-            || streamOtherMembers().allMatch(replica.getRollbackStatus()::hasCaughtUpWith));
+    // Earlier versions wrote the marker before a commit, which may then have failed.
+    boolean mayBeUncommitted = marker.lastChange().isNone();
+    if (isOwn(marker)) {
+      if (hasBeenCurrent) {
+        return false;
+      }
+      if (status.isWaived(marker.lastChange()) || (mayBeUncommitted && !status.isRestoreOpen())) {
+        return true;
+      }
+    } else if (!mayBeUncommitted
+        && replica.getSnapshot().getHousehold().isActive(marker.writer())) {
+      return false;
+    }
+    status.requestCatchUp();
+    return status.hasCaughtUpWithAll();
   }
 
   private String describeMissingChanges(Marker marker) {
@@ -159,12 +170,6 @@ final class WriterGate {
         ? "this device has lost its latest records of the volume, and waits for a peer that has them"
         : "this device lacks the latest records that device \"%s\" made of the volume, and waits for a peer that has them"
             .formatted(replica.getSnapshot().getHousehold().getDeviceName(marker.writer()));
-  }
-
-  private Stream<DeviceId> streamOtherMembers() {
-    return replica.getSnapshot().getHousehold().getActiveMembers().stream()
-        .map(Member::id)
-        .filter(member -> !member.equals(replica.getDeviceId()));
   }
 
   private boolean isBehind(@Nullable Marker marker) {
@@ -177,7 +182,9 @@ final class WriterGate {
     return marker.writer().equals(replica.getDeviceId());
   }
 
-  private static ScanStoppedException createWait(String reason, Volume volume) {
+  /** A waiting drive still carries this device's bundle, since the reply to it may end the wait. */
+  private ScanStoppedException startWait(String reason, Volume volume) {
+    updateBundle.run();
     return new ScanStoppedException(
         State.WAITING, "%s run `hometree volume accept \"%s\"`".formatted(reason, volume.name()));
   }

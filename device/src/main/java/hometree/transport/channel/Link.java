@@ -44,6 +44,7 @@ public final class Link implements PeerLink {
   private final Queue<byte[]> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isWriting = new AtomicBoolean();
   private volatile @Nullable Executor writeExecutor;
+  private volatile boolean isBypass;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
   private final long startNanos = System.nanoTime();
@@ -117,6 +118,16 @@ public final class Link implements PeerLink {
 
   public boolean isDirect() {
     return connection.getRoute() instanceof Route.Direct;
+  }
+
+  /** Returns whether the link only carries changes: no chain uses it, and any other replaces it. */
+  public boolean isBypass() {
+    return isBypass;
+  }
+
+  /** Call it before the link is used. */
+  public void setBypass(boolean isBypass) {
+    this.isBypass = isBypass;
   }
 
   public long getId() {

@@ -72,7 +72,9 @@ public record Hello(
     /** A stream that the acceptor has requested. {@code linkId} is the request's token. */
     DIAL_BACK,
     /** A non-member names an inviter, and the connection then is a tunnel to that device. */
-    FORWARDED_JOIN;
+    FORWARDED_JOIN,
+    /** As {@link #SYNC}, for a link that is no part of a chain and may use a tunnel. */
+    BYPASS;
 
     public boolean isOpenToNonMembers() {
       return this == JOIN || this == FORWARDED_JOIN;

@@ -76,6 +76,11 @@ public final class Router {
     return getHealth(device).rankRoutes(listRoutes(device), clock.getMonotonicNanos());
   }
 
+  /** Returns the devices to which every chain leads through one of {@code members}. */
+  public synchronized Set<DeviceId> findDevicesBehind(Set<DeviceId> members) {
+    return members.isEmpty() ? Set.of() : topology.findDevicesBehind(members);
+  }
+
   /** Returns the shortest round trip of a probe on {@code route}, or zero if it is unknown. */
   public synchronized Duration getRoundTrip(DeviceId device, Route route) {
     return Duration.ofNanos(getHealth(device).getRoundTripNanos(route));

@@ -78,6 +78,13 @@ final class Topology {
     return component;
   }
 
+  /** See {@link Router#findDevicesBehind}. */
+  Set<DeviceId> findDevicesBehind(Set<DeviceId> members) {
+    Set<DeviceId> devices = new HashSet<>(component);
+    devices.removeAll(findComponent((from, to) -> !members.contains(from) && isUsable(from, to)));
+    return devices;
+  }
+
   Advertisement createAdvertisement(DeviceId receiver) {
     Map<DeviceId, Map<DeviceId, Boolean>> selection = new TreeMap<>(links);
     selection.keySet().removeAll(getLinks(receiver).keySet());
