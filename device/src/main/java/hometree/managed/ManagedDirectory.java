@@ -56,7 +56,9 @@ public final class ManagedDirectory {
 
   public static final VolumePath METADATA = VolumePath.parse(VolumeFileSystem.MARKER_DIRECTORY);
 
-  private static final VolumePath STAGING = METADATA.resolve(FileName.of("staging"));
+  public static final VolumePath VERSIONS = METADATA.resolve(FileName.of("versions"));
+
+  static final VolumePath STAGING = METADATA.resolve(FileName.of("staging"));
   private static final VolumePath FLAG = METADATA.resolve(FileName.of(ManagedFlag.FILE_NAME));
   private static final VolumePath MARKER = VolumePath.parse(VolumeRegistrar.MARKER_FILE);
   private static final int MAX_MARKER_BYTES = 4096;
@@ -264,19 +266,17 @@ public final class ManagedDirectory {
         });
   }
 
-  /**
-   * Creates {@code directory}, unless it exists, so that other users of the host cannot enter it.
-   */
+  /** Creates {@code directory} unless it exists, and keeps other users of the host out of it. */
   public void createPrivateDirectory(VolumePath directory) {
     if (readAttributes(directory) == null) {
       applyChange(new FileChange.CreateDirectory(directory));
-      runOperation(
-          directory,
-          directories -> {
-            directories.openDirectory(directory).denyOtherUsers();
-            return true;
-          });
     }
+    runOperation(
+        directory,
+        directories -> {
+          directories.openDirectory(directory).denyOtherUsers();
+          return true;
+        });
   }
 
   /** Returns the free space of the volume's disk. */

@@ -2,6 +2,7 @@ package hometree.managed;
 
 import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.ReservedNames;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -12,8 +13,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,16 @@ import org.jspecify.annotations.Nullable;
  * following a link. Not thread-safe.
  */
 final class OpenDirectories implements AutoCloseable {
+  /**
+   * They hold files without the permissions of their sources, or of the directories above those.
+   */
+  private static final List<VolumePath> PRIVATE_DIRECTORIES =
+      List.of(
+          ManagedDirectory.STAGING,
+          ManagedDirectory.VERSIONS,
+          VolumePath.ROOT.resolve(ReservedNames.BACKUPS));
+
+  private final Set<VolumePath> restrictedDirectories = new HashSet<>();
   private final Map<VolumePath, DirectoryHandle> handles = new HashMap<>();
   private final List<VolumePath> createdDirectories = new ArrayList<>();
   private final Path rootPath;
@@ -43,12 +56,26 @@ final class OpenDirectories implements AutoCloseable {
     return handle;
   }
 
-  /** Creates {@code directory} and its ancestors where they are missing. */
+  /**
+   * Creates {@code directory} and its ancestors where they are missing. Any private one among them
+   * is closed to other users before it receives an entry.
+   */
   void createDirectories(VolumePath directory) throws IOException {
+    for (VolumePath candidate : PRIVATE_DIRECTORIES) {
+      if (directory.isWithinAny(Set.of(candidate)) && !restrictedDirectories.contains(candidate)) {
+        createMissingDirectories(candidate);
+        openDirectory(candidate).denyOtherUsers();
+        restrictedDirectories.add(candidate);
+      }
+    }
+    createMissingDirectories(directory);
+  }
+
+  private void createMissingDirectories(VolumePath directory) throws IOException {
     try {
       openDirectory(directory);
     } catch (NoSuchFileException absent) {
-      createDirectories(directory.getParent());
+      createMissingDirectories(directory.getParent());
       try {
         openParent(directory).createDirectory(directory.getName());
         createdDirectories.add(directory);

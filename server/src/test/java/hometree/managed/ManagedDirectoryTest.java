@@ -71,6 +71,25 @@ class ManagedDirectoryTest {
   }
 
   @Test
+  void directoriesOfCopiesAreClosedToOtherUsers() throws IOException {
+    Files.setAttribute(root.resolve(".hometree"), "unix:mode", 02755);
+    Files.createDirectory(root.resolve(".hometree/versions"));
+    VolumePath path = VolumePath.parse("Backups/laptop/a.txt");
+    directory.applyChange(new FileChange.Put(stageText("old"), path, null));
+    directory.applyChange(
+        new FileChange.Put(stageText("new"), path, VolumePath.parse(".hometree/versions/1/a.txt")));
+
+    for (String name : List.of("Backups", ".hometree/staging", ".hometree/versions")) {
+      assertThat((int) Files.getAttribute(root.resolve(name), "unix:mode") & 0777)
+          .as(name)
+          .isEqualTo(0700);
+    }
+    assertThat((int) Files.getAttribute(root.resolve(".hometree/versions"), "unix:mode") & 02000)
+        .as("the set-group-ID bit")
+        .isNotZero();
+  }
+
+  @Test
   void batchAppliesDependentChangesInOrderAndReportsEachFailure() {
     List<FileChange> changes = new ArrayList<>();
     for (int index = 0; index < 600; index++) {

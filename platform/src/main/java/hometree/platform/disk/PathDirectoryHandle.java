@@ -5,7 +5,6 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.FileName;
 import hometree.store.DirectorySync;
-import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
@@ -22,6 +21,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.LoggerFactory;
 
 /**
  * The operations of a {@link DirectoryHandle} by path. A subclass keeps that path from leading
@@ -136,8 +136,15 @@ public class PathDirectoryHandle implements DirectoryHandle {
 
   @Override
   public void denyOtherUsers() {
-    File file = directory.toFile();
-    var _ = file.setExecutable(false, false) && file.setExecutable(true, true);
+    try {
+      // One call, which keeps the owner's access for other threads, and the set-group-ID bit.
+      int mode = (int) Files.getAttribute(directory, "unix:mode");
+      if ((mode & 0077) != 0) {
+        Files.setAttribute(directory, "unix:mode", mode & 07700);
+      }
+    } catch (IOException | UnsupportedOperationException e) {
+      LoggerFactory.getLogger(PathDirectoryHandle.class).debug("cannot set permissions", e);
+    }
   }
 
   @Override
