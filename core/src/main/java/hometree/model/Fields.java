@@ -63,6 +63,9 @@ public final class Fields {
   /** On a volume: the directories that a person has excluded; binary. */
   public static final String EXCLUDED_DIRECTORIES = "excluded_directories";
 
+  /** On a volume: the classes of files that its hosts may share; binary. Absent means all. */
+  public static final String SHARED_CLASSES = "shared_classes";
+
   /** On a directory: it was a mount point when its owner last saw it. The value is empty. */
   public static final String MOUNT_POINT = "mount_point";
 

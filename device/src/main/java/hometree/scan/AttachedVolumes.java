@@ -35,6 +35,7 @@ import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.DriveBundles;
 import hometree.scan.volume.DriveLocator;
 import hometree.scan.volume.ReaddedVolumes;
+import hometree.scan.volume.SharedClasses;
 import hometree.scan.volume.VolumeMounts;
 import hometree.scan.volume.VolumeNames;
 import hometree.scan.volume.VolumeOverlaps;
@@ -231,7 +232,12 @@ final class AttachedVolumes implements VolumeManager {
     reconcileAttachments();
     Attachment old = getScanner(volume).getAttachment();
     Attachment updated = new Attachment(old.volume(), old.root(), update.apply(old.options()));
-    replica.write(transaction -> records.writeAttachment(transaction, updated));
+    Volume recorded = requireNonNull(getHousehold().volumes().get(old.volume()));
+    boolean isHost = recorded.host().equals(replica.getDeviceId());
+    replica.write(transaction -> {
+      SharedClasses.updateLimit(transaction, old.volume(), update, isHost);
+      return records.writeAttachment(transaction, updated);
+    });
     return restartScanner(updated).getStatus();
   }
 

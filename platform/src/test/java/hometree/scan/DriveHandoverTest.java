@@ -6,8 +6,10 @@ import hometree.model.ErrorCode;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.status.IgnoreOptions;
 import hometree.scan.status.VolumeStatus;
 import hometree.scan.status.VolumeStatus.State;
+import hometree.testing.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +40,37 @@ class DriveHandoverTest extends ScanTestBase {
     disk = Files.move(disk, roots.get(desktop));
     desktop.addVolume(disk, "drive", true);
     scanOn(laptop);
+  }
+
+  @Test
+  void restrictionFollowsTheDriveAndOnlyItsHostEndsIt() throws IOException {
+    writeFile(".ssh/id_ed25519", "key");
+    for (TestDevice host : List.of(desktop, laptop)) {
+      scanOn(host);
+      host.volumes.updateOptions("drive", _ -> IgnoreOptions.INCLUDE_ALL);
+      host.rescan();
+      assertThat(host.listEntries()).containsKey(".ssh/id_ed25519");
+    }
+    laptop.volumes.updateOptions("drive", _ -> new IgnoreOptions(true, false));
+    laptop.rescan();
+
+    scanOn(desktop);
+    Waiting.waitUntil(
+        "the desktop has scanned with the restriction",
+        () -> {
+          assertThat(desktop.findEntry(".ssh/id_ed25519")).isNull();
+          VolumeStatus status = desktop.rescan();
+          return status.message() == null && !status.options().includesCredentials();
+        });
+    assertThat(desktop.listEntries()).containsOnlyKeys("kept");
+
+    laptop.receiveFrom(desktop);
+    assertFailure(
+        ErrorCode.INVALID_REQUEST,
+        () -> laptop.volumes.updateOptions("drive", _ -> IgnoreOptions.INCLUDE_ALL));
+    desktop.volumes.updateOptions("drive", _ -> IgnoreOptions.INCLUDE_ALL);
+    desktop.rescan();
+    assertThat(desktop.listEntries()).containsKey(".ssh/id_ed25519");
   }
 
   @Test

@@ -16,6 +16,11 @@ public record IgnoreOptions(boolean includesClutter, boolean includesCredentials
         includesClutter && other.includesClutter, includesCredentials && other.includesCredentials);
   }
 
+  public IgnoreOptions uniteWith(IgnoreOptions other) {
+    return new IgnoreOptions(
+        includesClutter || other.includesClutter, includesCredentials || other.includesCredentials);
+  }
+
   public boolean includesAnyClass() {
     return includesClutter || includesCredentials;
   }

@@ -128,22 +128,22 @@ public final class AttachmentRecords {
   }
 
   /**
-   * Returns {@code attachment} without the classes of files that any leaf of its record excludes,
-   * or null if the record says that the volume was detached.
+   * Returns {@code attachment} without the classes of files that any leaf of its record or the
+   * {@link SharedClasses} exclude, or null if the record says that the volume was detached.
    */
   public @Nullable Attachment restrictAttachment(Attachment attachment) {
-    RecordState state = replica.getSnapshot().findState(createKey(attachment.volume()));
-    if (state == null) {
-      return attachment;
-    }
-    if (state.winner().body().deleted()) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    RecordState state = snapshot.findState(createKey(attachment.volume()));
+    if (state != null && state.winner().body().deleted()) {
       return null;
     }
     IgnoreOptions options =
-        state.leaves().stream()
+        Stream.ofNullable(state)
+            .flatMap(record -> record.leaves().stream())
             .filter(leaf -> !leaf.body().deleted())
             .map(leaf -> Attachment.decodeValue(leaf.body().data()).options())
-            .reduce(attachment.options(), IgnoreOptions::intersectWith);
+            .reduce(attachment.options(), IgnoreOptions::intersectWith)
+            .intersectWith(SharedClasses.readLimit(snapshot, attachment.volume()));
     return new Attachment(attachment.volume(), attachment.root(), options);
   }
 

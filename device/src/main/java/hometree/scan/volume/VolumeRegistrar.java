@@ -155,6 +155,9 @@ public final class VolumeRegistrar {
         transaction.put(RecordKey.ofEntity(volume), BodyCodec.encodeVolume(renamed));
       }
       ExcludedDirectory.addAll(transaction, volume, excluded);
+      if (!wasManaged) {
+        SharedClasses.updateLimit(transaction, volume, options::uniteWith, /* hasDisk= */ true);
+      }
       return new AttachmentRecords(replica).writeAttachment(transaction, attachment);
     });
   }
