@@ -137,8 +137,7 @@ The wait removes this fork unless it is overridden or the rollback is undetected
 No fix can exist for the rest:
 
 - **Before the first sync, if the lost scan wrote nothing to the disk and the state directory shows no restore.** Compare a device that is stopped at the time of the backup while an editor saves the file by a rename. Both have the same store, marker and log, and a new inode at the path. That save must keep its annotations.
-- **After it, without birth times.** A file that returns from the trash and is edited in place leaves the same records and the same disk as an unrelated one.
-- **After it, if the new file's mtime is close to the deletion.** So it is if the lost scan ended between the two steps of a save.
+- **After it, if the new file's mtime is within 10 s of the deletion.** That was 10 minutes, and any time without birth times, until those cases [became suggestions](suggesting-instead-of-matching.md). So it is if the lost scan ended between the two steps of a save.
 - **After it, if the file was annotated meanwhile.** Nothing shows which of the two files the person meant, having seen the earlier annotations on it.
 
 ## A backup that is restored with its marker

@@ -127,9 +127,8 @@ IDENTITY_FAULTS = {
         "scan/volume/RecordedFiles.java", "* 2 >= sample.size()", ">= 0", SIMULATE_DISKS),
     "trust-ctime-after-rename": Fault(
         "scan/diff/EntryRecorder.java", "(isVerified ? 0 : UNVERIFIED)", "0", SIMULATE_DISKS),
-    "renumber-drive-on-each-host": create_test_fault(
-        "scan/diff/ReplacementResolver.java", "&& !isRecordedByOtherHost(replacement, source)", "",
-        "RenamedEntriesTest"),
+    "renumber-drive-on-each-host": Fault(
+        "scan/diff/ReplacementResolver.java", "&& !isRecordedByOtherHost(replacement, source)", "", SIMULATE_DISKS),
     "revive-deleted-album": create_test_fault(
         "tree/edit/FolderSurvival.java", "if (isCovered && !isRemoval)", "if (false)", "AlbumPropertyTest"),
     "revive-album-by-detaching": create_test_fault(

@@ -168,4 +168,23 @@ class DirectoryEvidenceTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(laptop, "inbox")).isEmpty();
   }
+
+  @Test
+  void laterCopyOnADeviceWhoseClockIsBehindGetsNoTagOfAnEmptiedDirectory() throws Exception {
+    setRecordAge(Duration.ofMinutes(5));
+    runScript("mkdir -p x/inbox x/archive; echo receipt > x/inbox/file");
+    addVolumes(laptop, "x");
+    addTag(laptop, "x/inbox", "inbox");
+    runAndScan("true", "mv x/inbox/file x/archive", "rmdir x/inbox");
+    Duration skew = Duration.ofHours(3);
+    setRecordAge(skew);
+    TestDevice nas = createSyncedDevice("nas");
+    nas.clockOffset = skew.negated();
+    nas.replica.getClockSkews().putSkewMillis(laptop.replica.getDeviceId(), skew.toMillis());
+    runScript("mkdir y; cp -a x/archive y");
+    addVolumes(nas, "y");
+    scanAndHash(nas);
+
+    assertThat(listTaggedPaths(nas, "inbox")).isEmpty();
+  }
 }

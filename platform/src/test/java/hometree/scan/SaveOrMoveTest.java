@@ -1,8 +1,10 @@
 package hometree.scan;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.platform.disk.TestFileSystems;
 import hometree.testing.Waiting;
@@ -188,18 +190,27 @@ class SaveOrMoveTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "first")).containsExactly("b/renamed");
   }
 
-  @Test
-  void pathFilledWhileTheScannerWasStoppedKeepsAnnotations() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pathFilledWhileTheScannerWasStoppedKeepsAnnotationsOnlyWithinASave(boolean isWithinSave)
+      throws Exception {
+    Id id = getId(laptop, "a/data/first");
     runScript("rm a/data/first");
     scanAndHash(laptop);
     laptop.close();
-    runScript("echo new > a/data/first; touch -d '1 minute' a/data/first");
+    long writeMillis =
+        requireNonNull(laptop.replica.getSnapshot().findWinner(RecordKey.ofEntity(id))).timestamp()
+            + (isWithinSave ? 5_000 : 60_000);
+    runScript("echo new > a/data/first; touch -d @%d a/data/first".formatted(writeMillis / 1000));
     advanceClocks(Duration.ofMinutes(2));
 
     laptop.start();
     scanAndHash(laptop);
 
-    assertThat(listTaggedPaths(laptop, "first")).containsExactly("a/data/first");
+    assertThat(listTaggedPaths(laptop, "first"))
+        .isEqualTo(isWithinSave ? List.of("a/data/first") : List.of());
+    assertThat(listSuggestedPaths(laptop))
+        .isEqualTo(isWithinSave ? List.of() : List.of("a/data/first"));
   }
 
   @ParameterizedTest

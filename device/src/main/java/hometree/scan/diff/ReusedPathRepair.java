@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes an annotated file whose deletion this device lacked when it took an unrelated file at
- * that path for a save. The later file gets a new ID.
+ * that path for a save. The later file gets a new ID, and is suggested for the annotations, as if
+ * the deletion had not been lost.
  */
 final class ReusedPathRepair {
   private ReusedPathRepair() {}
@@ -85,20 +86,19 @@ final class ReusedPathRepair {
     Id id = deletion.key().subject();
     Revision inode = findPropertyBefore(snapshot, deletion, Fields.INODE);
     Baseline baseline = context.baselines().find(id);
-    VolumePath path = inode == null ? null : context.findPath(id);
-    if (inode == null
-        || path == null
+    VolumePath path = context.findPath(id);
+    if (path == null
         || baseline == null
-        || baseline.hasFlag(Baseline.AMBIGUOUS_IDENTITY)
+        // Without birth times no inode is recorded, and none proves that the file has returned.
+        || (inode == null && !baseline.hasFlag(Baseline.AMBIGUOUS_IDENTITY))
         || baseline.identity() == InodeRecords.decodeIdentity(inode)
         || isAnnotatedSince(snapshot, deletion)
         || mayHaveSameContent(context, deletion, save, path)) {
       return false;
     }
-    context
-        .batch()
-        .putBaseline(
-            id, new Baseline(InodeRecords.decodeIdentity(inode), 0, 0, Baseline.UNVERIFIED));
+    // With an identity that no inode has, the later file does not revive the record.
+    long formerIdentity = inode == null ? ~baseline.identity() : InodeRecords.decodeIdentity(inode);
+    context.batch().putBaseline(id, new Baseline(formerIdentity, 0, 0, Baseline.UNVERIFIED));
     context.batch().commit();
     Body deleted = deletion.body();
     Body restored =
@@ -114,7 +114,9 @@ final class ReusedPathRepair {
     context
         .replica()
         .write(transaction -> {
-          transaction.putResolved(inode.key(), inode.body());
+          if (inode != null) {
+            transaction.putResolved(inode.key(), inode.body());
+          }
           // The last revision before the deletion must describe the deleted file.
           transaction.putResolved(deletion.key(), restored);
           Id repeatedDeletion = transaction.put(deletion.key(), restored.asDeleted());
@@ -140,7 +142,7 @@ final class ReusedPathRepair {
         && file.type() == RecordType.FILE
         && !deletion.body().isCompactTombstone()
         && deletion.body().modifiedMillis() != file.modifiedMillis()
-        && Math.abs(deletion.timestamp() - file.modifiedMillis()) > EntryHistory.MOVE_WINDOW_MILLIS;
+        && Math.abs(deletion.timestamp() - file.modifiedMillis()) > EntryHistory.SAVE_WINDOW_MILLIS;
   }
 
   /** Timestamps decide only if no revision of the property names the deleted content version. */

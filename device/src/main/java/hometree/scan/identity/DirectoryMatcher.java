@@ -162,8 +162,9 @@ final class DirectoryMatcher {
     long latestArrivalMillis =
         sample.body().deleted()
             ? Math.min(
-                source.getWinnerMillis(),
-                DirectorySample.getEmptiedMillis(sample) + EntryHistory.SAVE_WINDOW_MILLIS)
+                    source.getWinnerMillis(),
+                    DirectorySample.getEmptiedMillis(sample) + EntryHistory.SAVE_WINDOW_MILLIS)
+                - context.getSkewMillis(sample)
             : Long.MAX_VALUE;
     RoaringBitmap visitedRows = new RoaringBitmap();
     for (SampledFile file : files) {
@@ -446,7 +447,7 @@ final class DirectoryMatcher {
       if (row != NONE && snapshot.getTable().getSize(row) == file.size()) {
         presentCount++;
         hasForeignFile |=
-            snapshot.getTable().readWinner(row).timestamp() > latestArrivalMillis
+            context.computeLocalMillis(snapshot.getTable().readWinner(row)) > latestArrivalMillis
                 || isMovedFromLiveDirectory(candidate, new FileName(file.names().getFirst()))
                 || wasLackingAfter(source, file, snapshot.getTable().readWinner(row));
         long millis = snapshot.getTable().getModifiedMillis(row);

@@ -23,7 +23,11 @@ record MatchContext(
    * Returns the timestamp of {@code revision} less the last measured skew of its author's clock.
    */
   long computeLocalMillis(Revision revision) {
-    return revision.timestamp() - clockSkews.getSkewMillis(snapshot.getAuthor(revision.id()));
+    return revision.timestamp() - getSkewMillis(revision);
+  }
+
+  long getSkewMillis(Revision revision) {
+    return clockSkews.getSkewMillis(snapshot.getAuthor(revision.id()));
   }
 
   boolean isOwnRevision(Revision revision) {

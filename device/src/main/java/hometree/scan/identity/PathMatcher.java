@@ -257,12 +257,12 @@ final class PathMatcher {
         source.digest() == null
             && source.size() > 0
             && source.size() == candidate.getWinner().body().size();
-    // A scanner that was stopped misses earlier versions of the candidate. So does one that gets no
-    // notifications, but a file that it finds later is likelier unrelated than saved twice.
+    // A scanner that is stopped or gets no notifications misses earlier versions of the candidate,
+    // but a file that it finds later is likelier unrelated than saved twice.
     boolean mayLackVersions =
-        candidate.getId().stream() != source.history().revisions().getFirst().id().stream()
-            || (source.type() == RecordType.DIRECTORY
-                && !context.disks().isFullyWatched(source.volume()));
+        source.type() == RecordType.DIRECTORY
+            && (candidate.getId().stream() != source.history().revisions().getFirst().id().stream()
+                || !context.disks().isFullyWatched(source.volume()));
     long endMillis =
         vacatedMillis
             + ((mayBeUnchanged || mayLackVersions || isKeptAsBackup(source, candidate))

@@ -51,6 +51,32 @@ record DriveActions(ScenarioContext context, IdentityOracle oracle, Drives drive
     requireStableIds(() -> moveDrive(root, firstHost));
   }
 
+  /**
+   * Without its inode, the second host cannot follow a renamed directory whose files were all
+   * edited, and gives it a new ID. The first host knows the inode, and must keep that ID.
+   */
+  void editBeforeRoundTripWithoutInodeLog(SaveActions saveActions) {
+    context.selectEntry(
+        directory -> directory.isDirectory() && directory.getRoot().isPortable,
+        directory -> {
+          LogicalEntry root = directory.getRoot();
+          int firstHost = root.device;
+          String name = context.operations().generateName("renamed");
+          context.logAction("edit before a trip without the inode log", directory + " to " + name);
+          context.model().listExpectedEntries().stream()
+              .filter(file -> !file.isDirectory() && !file.isAuxiliary && file.isWithin(directory))
+              .forEach(saveActions::saveInPlace);
+          context.operations().renameEntry(directory, directory.getParent(), name);
+          context.operations().addStep(() -> drives.deleteInodeLog(root.name));
+          context.operations().flushSteps();
+          moveDrive(root);
+          requireStableIds(() -> {
+            drives.deleteInodeLog(root.name);
+            moveDrive(root, firstHost);
+          });
+        });
+  }
+
   /** Each host scans a rename that only the drive can bring to the next one. */
   private void handOverWithoutNetwork(LogicalEntry entry) {
     LogicalEntry root = entry.getRoot();

@@ -5,6 +5,9 @@ public interface Drives {
   /** Unplugs the portable {@code volume}, and plugs it into {@code device}. */
   void moveDrive(String volume, int device);
 
+  /** Deletes the log of inodes on {@code volume}, which a host of version 0.2.0 does not write. */
+  void deleteInodeLog(String volume);
+
   /** Disconnects {@code device} from all others, until the faults are healed. */
   void isolateDevice(int device);
 

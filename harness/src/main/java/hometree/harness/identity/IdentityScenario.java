@@ -20,6 +20,7 @@ public final class IdentityScenario implements FaultListener {
   private final SaveActions saveActions;
   private final VolumeActions volumeActions;
   private @Nullable Runnable blockAction;
+  private @Nullable Runnable lastAction;
   private final List<Runnable> diskActions = new ArrayList<>();
   private final int pausesPerFault;
 
@@ -43,7 +44,9 @@ public final class IdentityScenario implements FaultListener {
 
   /** Makes the rounds also move and swap disks, and keep sizes and mtimes at any time. */
   public void addDiskActions(Drives drives) {
-    diskActions.addAll(new DriveActions(context, oracle, drives).listActions());
+    DriveActions driveActions = new DriveActions(context, oracle, drives);
+    diskActions.addAll(driveActions.listActions());
+    lastAction = () -> driveActions.editBeforeRoundTripWithoutInodeLog(saveActions);
     diskActions.add(() -> context.selectFile(saveActions::overwriteKeepingMetadata));
     diskActions.add(() ->
         context.selectFile(file -> {
@@ -87,6 +90,10 @@ public final class IdentityScenario implements FaultListener {
         saveActions.overwriteKeepingMetadata();
       }
       oracle.finishRound();
+    }
+    // It needs a first host that has scanned everything, as after a round.
+    if (lastAction != null) {
+      lastAction.run();
     }
   }
 

@@ -60,7 +60,7 @@ final class SaveActions {
     operations.flushSteps();
   }
 
-  private void saveInPlace(LogicalEntry file) {
+  void saveInPlace(LogicalEntry file) {
     context.logAction("save in place", file);
     overwriteFile(file, operations.generateBytes());
   }

@@ -182,6 +182,11 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
   }
 
   @Override
+  public void deleteInodeLog(String volume) {
+    disks.getFileSystem(volume).metadataFiles.keySet().removeIf(name -> name.startsWith("inodes"));
+  }
+
+  @Override
   public void isolateDevice(int device) {
     Machine isolated = world.machines.get(device);
     for (Machine other : world.machines) {
