@@ -1,9 +1,12 @@
-import { buildUrl, getJson, sendJson } from "../core/api.js";
+import { buildUrl, getJson, ignoreErrorCode, sendJson } from "../core/api.js";
+import { formatCount } from "../core/format.js";
 import { buildLink } from "../core/router.js";
 import { createCheckboxField, createField, createHint, createSelect } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createElement } from "../ui/dom.js";
 import { saveFile } from "../ui/save-file.js";
+
+const DEFAULT_KEEP_DAYS = 30;
 
 /** @param {string} path a directory or folder of the tree */
 export async function openAddBackupDialog(path) {
@@ -17,9 +20,11 @@ export async function openAddBackupDialog(path) {
     openDialog({ title: "Back up", content: createElement("p", {}, hint) });
     return;
   }
+  const existing = await getJson("backups", { path }).catch(ignoreErrorCode("not_found"));
+  const findBackup = (/** @type {string} */ to) => existing?.backups.find((each) => each.to === to);
   const target = createSelect(
     targets.map(({ path }) => [path, path]),
-    targets[0]?.path ?? "",
+    (targets.find(({ path }) => findBackup(path)) ?? targets[0])?.path ?? "",
     { id: "backup-target" },
   );
   const days = createElement("input", {
@@ -27,11 +32,24 @@ export async function openAddBackupDialog(path) {
     type: "number",
     min: 1,
     max: 36500,
-    value: 30,
     required: true,
   });
+  const hint = createHint();
+  let isDaysEdited = false;
+  function showRetention() {
+    const backup = findBackup(target.value);
+    if (!isDaysEdited) days.value = String(backup?.keep_days ?? DEFAULT_KEEP_DAYS);
+    hint.textContent = backup
+      ? `This backup exists, and keeps them for ${formatCount(backup.keep_days, "day")}. A smaller number deletes the older ones for good.`
+      : "";
+  }
+  days.addEventListener("input", () => (isDaysEdited = true));
+  target.addEventListener("change", showRetention);
+  showRetention();
   async function addBackup() {
-    await sendJson("PUT", "backups", { path, to: target.value, keep_days: days.value });
+    // Without keep_days, an existing backup keeps its retention, also one that is not shown here.
+    const keepDays = isDaysEdited ? days.value : undefined;
+    await sendJson("PUT", "backups", { path, to: target.value, keep_days: keepDays });
     location.assign(buildLink("backups"));
   }
   openDialog({
@@ -39,6 +57,7 @@ export async function openAddBackupDialog(path) {
     content: [
       createField("To", target),
       createField("Days to keep replaced and deleted files", days),
+      hint,
     ],
     submit: { label: "Back up", action: addBackup },
   });
