@@ -12,6 +12,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.model.Sha256;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param id equal for equal sources and volumes, so that concurrent additions are one backup
  * @param sourceId the {@link Entry#id} that the backup follows through renames
  * @param sourcePath the path at which it was added, which applies while that ID does not exist
- * @param name its directory below {@code Backups} on {@code volume}
+ * @param name that of its directory below {@code Backups}, unless {@code volume} has one already
  * @param isStopped whether it was removed; its copies then stay, and nothing expires
  */
 public record Backup(
@@ -51,36 +52,29 @@ public record Backup(
 
   static Backup create(Id volume, Entry source, String subdirectory) {
     String sourcePath = Objects.requireNonNull(source.path());
-    byte[] hash =
-        Sha256.computeDigest((volume + " " + source.id()).getBytes(StandardCharsets.UTF_8));
-    String id = HexFormat.of().formatHex(hash).substring(0, ID_DIGITS);
     String name = subdirectory + "/" + String.join(" ", TreePaths.splitPath(sourcePath));
+    String id = computeId(volume, source.id());
     return new Backup(volume, id, source.id(), sourcePath, name, DEFAULT_KEEP_DAYS, false);
   }
 
   /** Returns the backups on volumes that have not been removed, by source path. */
   static List<Backup> listAll(ReplicaSnapshot snapshot) {
-    RecordTable table = snapshot.getTable();
     Household household = snapshot.getHousehold();
-    List<Backup> backups = new ArrayList<>();
-    for (Id volume : household.volumes().keySet()) {
-      snapshot.forEachProperty(
-          table.findRecord(volume),
-          row -> {
-            String field = table.getField(table.getRecord(row));
-            if (FIELD.matcher(field).matches()
-                && snapshot.isLive(row)
-                && !household.retiredVolumes().contains(volume)) {
-              backups.add(
-                  decodeBody(
-                      volume,
-                      field.substring(Fields.BACKUP_PREFIX.length()),
-                      table.readWinner(row).body()));
-            }
-          });
-    }
-    backups.sort(Comparator.comparing(Backup::sourcePath).thenComparing(Backup::id));
-    return backups;
+    return household.volumes().keySet().stream()
+        .filter(volume -> !household.retiredVolumes().contains(volume))
+        .flatMap(volume -> listDefinitions(snapshot, volume).stream())
+        .map(Backup::decode)
+        .sorted(Comparator.comparing(Backup::sourcePath).thenComparing(Backup::id))
+        .toList();
+  }
+
+  /** Returns the backups on volumes that have been removed, the last edited first. */
+  static List<Backup> listOrphans(ReplicaSnapshot snapshot) {
+    return snapshot.getHousehold().retiredVolumes().stream()
+        .flatMap(volume -> listDefinitions(snapshot, volume).stream())
+        .sorted(Comparator.reverseOrder())
+        .map(Backup::decode)
+        .toList();
   }
 
   static @Nullable Backup find(ReplicaSnapshot snapshot, String id) {
@@ -105,6 +99,36 @@ public record Backup(
     return source == null ? sourcePath : Objects.requireNonNull(source.path());
   }
 
+  /** Returns whether its managed volume has been removed. */
+  boolean isOrphan(ReplicaSnapshot snapshot) {
+    return snapshot.getHousehold().retiredVolumes().contains(volume);
+  }
+
+  boolean hasSource(TreeView view, Entry entry) {
+    Entry source = findSource(view);
+    return source != null && source.id().equals(entry.id());
+  }
+
+  /** The path at which it was added counts only while no other entry has that path. */
+  boolean hasSourcePath(TreeView view, String path) {
+    List<String> names = RestorePart.foldPath(path);
+    return names.equals(RestorePart.foldPath(getCurrentPath(view)))
+        || (names.equals(RestorePart.foldPath(sourcePath)) && view.find(sourcePath) == null);
+  }
+
+  /** Returns {@link Id#NONE} if the source is the root, a device or a group. */
+  Id getSourceRecordId() {
+    try {
+      return Id.parse(sourceId);
+    } catch (HometreeException e) {
+      return Id.NONE;
+    }
+  }
+
+  String describeRemovedVolume() {
+    return "its managed volume was removed; restore that or add its directory again, or run `hometree backup remove`";
+  }
+
   String describeMissingSource() {
     return sourcePath + " is no longer in the tree; its copies stay, and nothing expires";
   }
@@ -122,6 +146,12 @@ public record Backup(
     return new Backup(volume, id, sourceId, sourcePath, name, newKeepDays, newIsStopped);
   }
 
+  /** Returns this backup as the one that {@link #create} would define on {@code newVolume}. */
+  Backup moveTo(Id newVolume) {
+    return new Backup(
+        newVolume, computeId(newVolume, sourceId), sourceId, sourcePath, name, keepDays, isStopped);
+  }
+
   Body encodeBody() {
     ByteWriter writer =
         new ByteWriter().writeString(sourceId).writeString(sourcePath).writeString(name);
@@ -131,11 +161,30 @@ public record Backup(
         writer.writeVarint(keepDays).writeBoolean(isStopped).toByteArray());
   }
 
-  private static Backup decodeBody(Id volume, String id, Body body) {
-    ByteReader reader = new ByteReader(body.data());
+  private static String computeId(Id volume, String sourceId) {
+    byte[] hash = Sha256.computeDigest((volume + " " + sourceId).getBytes(StandardCharsets.UTF_8));
+    return HexFormat.of().formatHex(hash).substring(0, ID_DIGITS);
+  }
+
+  private static List<Revision> listDefinitions(ReplicaSnapshot snapshot, Id volume) {
+    RecordTable table = snapshot.getTable();
+    List<Revision> definitions = new ArrayList<>();
+    snapshot.forEachProperty(
+        table.findRecord(volume),
+        row -> {
+          if (FIELD.matcher(table.getField(table.getRecord(row))).matches()
+              && snapshot.isLive(row)) {
+            definitions.add(table.readWinner(row));
+          }
+        });
+    return definitions;
+  }
+
+  private static Backup decode(Revision definition) {
+    ByteReader reader = new ByteReader(definition.body().data());
     return new Backup(
-        volume,
-        id,
+        definition.key().subject(),
+        definition.key().field().substring(Fields.BACKUP_PREFIX.length()),
         reader.readString(),
         reader.readString(),
         reader.readString(),

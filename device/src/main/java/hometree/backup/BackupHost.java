@@ -8,6 +8,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -28,7 +31,17 @@ final class BackupHost implements BackupSource, AutoCloseable {
 
   private static final Duration QUERY_OPENING_TIMEOUT = Duration.ofSeconds(10);
 
+  /** For how long a restore waits until this device has the changes that its reader has. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration PREPARATION_LIFETIME = Duration.ofMinutes(30);
+
+  /** What the pages of a restore read. A preview holds a view of the tree, so it expires. */
+  private record Preparation(@Nullable PlanPreview preview, Deadline expiry) {}
+
   private final BackupContext context;
+  private final Map<String, Preparation> preparationsById = new ConcurrentHashMap<>();
   private final Map<String, BackupWorker> workersById = new ConcurrentHashMap<>();
   private final Job job;
   private final Consumer<ReplicaSnapshot> listener;
@@ -48,7 +61,9 @@ final class BackupHost implements BackupSource, AutoCloseable {
 
   boolean isHostOf(Backup backup) {
     Volume volume = context.replica().getSnapshot().getHousehold().volumes().get(backup.volume());
-    return volume != null && volume.host().equals(context.replica().getDeviceId());
+    return volume != null
+        && volume.host().equals(context.replica().getDeviceId())
+        && !backup.isOrphan(context.replica().getSnapshot());
   }
 
   /** Returns the worker of {@code backup}, of which this device is the host. */
@@ -69,7 +84,7 @@ final class BackupHost implements BackupSource, AutoCloseable {
           || copy == null
           || copy.isDamaged()
           || copy.size() != key.size()
-          || !isVisibleTo(history, reader)) {
+          || !isVisible(history, copy, new SpanVisibility(context, worker.id, reader))) {
         continue;
       }
       Runnable onDamage = () -> backup.scrubber.reportSuspect(key.file());
@@ -91,17 +106,15 @@ final class BackupHost implements BackupSource, AutoCloseable {
 
   @Override
   public byte[] answerQuery(byte[] encodedQuery, DeviceId reader) {
-    RestoreQuery query = RestoreQuery.decode(encodedQuery);
-    Backup backup = Backup.find(context.replica().getSnapshot(), query.backupId());
-    if (backup == null || !isHostOf(backup)) {
-      throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "it does not host this backup");
-    }
-    BackupWorker worker = getWorker(backup);
-    OpenBackup open = worker.awaitOpen(Deadline.after(QUERY_OPENING_TIMEOUT));
-    if (open == null || query.position().isNone()) {
-      open = worker.runCommand(this::updateCatalog);
-    }
-    return query.readPage(open.store.catalog, history -> isVisibleTo(history, reader)).encode();
+    return switch (RestoreQuery.decode(encodedQuery)) {
+      case RestoreQuery.Prepare query -> prepareRestore(query, reader).encode();
+      case RestoreQuery.ListEntries query ->
+          openReader(requireWorker(query.backupId()), query.millis(), reader)
+              .readPage(query.path(), query.position())
+              .encode();
+      case RestoreQuery.FindCopies query ->
+          new RestoreQuery.Result(findCopies(query, reader), Id.NONE, "").encode();
+    };
   }
 
   @Override
@@ -111,29 +124,106 @@ final class BackupHost implements BackupSource, AutoCloseable {
     workersById.values().forEach(BackupWorker::close);
   }
 
-  private OpenBackup updateCatalog(OpenBackup backup) {
-    try {
-      if (context.isReady().getAsBoolean()) {
-        backup.updatePlan();
-      }
-    } catch (HometreeException e) {
-      if (e.getCode() != ErrorCode.STORAGE_FAILURE) {
-        throw e;
-      }
-      backup.markStale(); // A full disk must not prevent a restore.
+  private RestoreQuery.Coverage prepareRestore(RestoreQuery.Prepare query, DeviceId reader) {
+    BooleanSupplier hasCaughtUp =
+        () ->
+            context.isReady().getAsBoolean()
+                && context.replica().getSnapshot().covers(query.vector());
+    for (Deadline deadline = Deadline.after(CATCH_UP_TIMEOUT);
+        !hasCaughtUp.getAsBoolean() && !deadline.hasPassed(); ) {
+      LockSupport.parkNanos(CATCH_UP_POLL_INTERVAL.toNanos());
     }
-    return backup;
+    boolean isBehind = !hasCaughtUp.getAsBoolean();
+    BackupWorker worker = requireWorker(query.backupId());
+    var _ = worker.awaitOpen(Deadline.after(QUERY_OPENING_TIMEOUT));
+    updateCatalog(worker);
+    RestoreQuery.Coverage coverage = openReader(worker, query.millis(), reader).describeCoverage();
+    return isBehind && coverage.warning().isEmpty()
+        ? new RestoreQuery.Coverage(
+            coverage.completeSinceMillis(),
+            "the host of the backup has not received all changes, so files may be absent or older")
+        : coverage;
   }
 
-  /** The copies of an excluded file are only for its owner and for this device. */
-  private boolean isVisibleTo(FileHistory history, DeviceId reader) {
-    Volume volume = context.replica().getSnapshot().getHousehold().volumes().get(history.volume());
-    return reader.equals(context.replica().getDeviceId())
-        || (volume != null && volume.host().equals(reader))
-        || !context.isWithdrawn().test(history.file());
+  /** Plans, or else prepares a preview of that plan. A full disk must not prevent a restore. */
+  private void updateCatalog(BackupWorker worker) {
+    boolean isCurrent =
+        worker.runCommand(backup -> {
+          try {
+            return context.isReady().getAsBoolean() && backup.updatePlan();
+          } catch (HometreeException e) {
+            if (e.getCode() != ErrorCode.STORAGE_FAILURE) {
+              throw e;
+            }
+            backup.markStale();
+            return false;
+          }
+        });
+    Backup backup = Backup.find(context.replica().getSnapshot(), worker.id);
+    PlanPreview preview =
+        isCurrent || backup == null
+            ? null
+            : new PlanPreview(context, backup, requireCatalog(worker));
+    preparationsById.put(worker.id, new Preparation(preview, Deadline.after(PREPARATION_LIFETIME)));
+  }
+
+  private CatalogReader openReader(BackupWorker worker, long millis, DeviceId reader) {
+    Preparation preparation = preparationsById.get(worker.id);
+    if (preparation == null) {
+      updateCatalog(worker);
+      return openReader(worker, millis, reader);
+    }
+    return createReader(worker, requireCatalog(worker), preparation.preview(), millis, reader);
+  }
+
+  private CatalogReader createReader(
+      BackupWorker worker,
+      Catalog catalog,
+      @Nullable PlanPreview preview,
+      long millis,
+      DeviceId reader) {
+    return new CatalogReader(
+        catalog,
+        preview,
+        new SpanVisibility(context, worker.id, reader),
+        millis,
+        context.clock().millis());
+  }
+
+  private List<RestoredFile> findCopies(RestoreQuery.FindCopies query, DeviceId reader) {
+    Deadline deadline = Deadline.after(QUERY_OPENING_TIMEOUT);
+    List<RestoredFile> files = query.files();
+    for (BackupWorker worker : workersById.values()) {
+      OpenBackup backup = worker.volume.equals(query.volume()) ? worker.awaitOpen(deadline) : null;
+      if (backup != null) {
+        CatalogReader catalog =
+            createReader(worker, backup.store.catalog, null, query.millis(), reader);
+        files = files.stream().map(catalog::findCopy).toList();
+      }
+    }
+    return files;
+  }
+
+  private BackupWorker requireWorker(String backupId) {
+    Backup backup = Backup.find(context.replica().getSnapshot(), backupId);
+    if (backup == null || !isHostOf(backup)) {
+      throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "it does not host this backup");
+    }
+    return getWorker(backup);
+  }
+
+  private static Catalog requireCatalog(BackupWorker worker) {
+    OpenBackup open = worker.awaitOpen(Deadline.after(Duration.ZERO));
+    return (open != null ? open : worker.runCommand(backup -> backup)).store.catalog;
+  }
+
+  private static boolean isVisible(FileHistory history, Copy copy, SpanVisibility visibility) {
+    return history.spans().stream()
+        .anyMatch(span -> span.version().equals(copy.version()) && visibility.test(history, span));
   }
 
   private void updateWorkers() {
+    preparationsById.values().removeIf(preparation -> preparation.expiry().hasPassed());
     List<Backup> hosted =
         Backup.listAll(context.replica().getSnapshot()).stream().filter(this::isHostOf).toList();
     hosted.forEach(this::getWorker);

@@ -1,5 +1,7 @@
 package hometree.backup;
 
+import hometree.index.ReplicaSnapshot;
+import hometree.managed.ManagedDirectory;
 import hometree.model.Id;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ReservedNames;
@@ -7,9 +9,16 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The paths of one backup on its volume. Its names are valid on every supported file system. */
 record BackupLayout(VolumePath root) {
@@ -19,6 +28,8 @@ record BackupLayout(VolumePath root) {
 
   /** Leaves room for the root and for a date within {@link ManagedDirectory#MAX_PATH_BYTES}. */
   private static final int MAX_RELATIVE_BYTES = 2200;
+
+  private static final Pattern ROOT_NAME = Pattern.compile("(?s).* ([0-9a-f]{12})");
 
   private static final Pattern FORBIDDEN =
       Pattern.compile(
@@ -34,6 +45,27 @@ record BackupLayout(VolumePath root) {
             .collect(Collectors.joining("/"));
     return new BackupLayout(
         VolumePath.parse(ReservedNames.BACKUPS + "/" + name + " " + backup.id()));
+  }
+
+  /**
+   * Returns the directory that {@code backup} has on its disk, or null. The ID at the end of a name
+   * identifies it: a concurrent addition can change {@link Backup#name}, and the disk may have been
+   * a volume that is now removed.
+   */
+  static @Nullable BackupLayout find(
+      ManagedDirectory directory, Backup backup, ReplicaSnapshot snapshot) {
+    BackupLayout named = of(backup);
+    if (directory.readAttributes(named.root) != null) {
+      return named;
+    }
+    Map<String, VolumePath> rootsById = new HashMap<>();
+    collectRoots(directory, VolumePath.ROOT.resolve(ReservedNames.BACKUPS), rootsById);
+    return Stream.concat(Stream.of(backup), Backup.listOrphans(snapshot).stream())
+        .filter(each -> each.sourceId().equals(backup.sourceId()))
+        .<VolumePath>flatMap(each -> Stream.ofNullable(rootsById.get(each.id())))
+        .findFirst()
+        .map(BackupLayout::new)
+        .orElse(null);
   }
 
   /** Returns the {@link Copy#currentPath} for a {@link Span#path}; empty if that is too long. */
@@ -76,6 +108,22 @@ record BackupLayout(VolumePath root) {
 
   private VolumePath resolvePath(String relativePath) {
     return VolumePath.parse(root + "/" + relativePath);
+  }
+
+  private static void collectRoots(
+      ManagedDirectory directory, VolumePath parent, Map<String, VolumePath> rootsById) {
+    List<VolumePath> subdirectories = new ArrayList<>();
+    directory.listDirectory(
+        parent,
+        (name, attributes) -> {
+          Matcher matcher = ROOT_NAME.matcher(name.toString());
+          if (attributes.isDirectory() && matcher.matches()) {
+            rootsById.put(matcher.group(1), parent.resolve(name));
+          } else if (attributes.isDirectory() && parent.getNames().size() < MAX_ROOT_DEPTH) {
+            subdirectories.add(parent.resolve(name));
+          }
+        });
+    subdirectories.forEach(each -> collectRoots(directory, each, rootsById));
   }
 
   private static String sanitizeName(String name) {

@@ -12,9 +12,11 @@ import hometree.scan.volume.ManagedFlag;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import hometree.tree.name.TreePaths;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  * HometreeException}s.
  */
 public final class BackupService implements AutoCloseable {
-  /** Entries that are read from {@code volume}; {@code nextCursor} is null on the last page. */
+  /**
+   * Entries that are read from {@code volume}.
+   *
+   * @param nextCursor null on the last page
+   * @param warnings why the restored path may have had other entries than all pages list
+   */
   public record RestorePage(
-      Id volume, List<RestoredFile> files, @Nullable String nextCursor, boolean isIncomplete) {
-    public static final String INCOMPLETE_MESSAGE =
-        "the backup began after that time, or its versions have expired, so files that were overwritten or deleted since may be absent; try a later time";
-  }
+      Id volume, List<RestoredFile> files, @Nullable String nextCursor, List<String> warnings) {}
 
   /** {@code subdirectory} is one name below {@code Backups}, or empty. */
   private record Target(Id volume, String subdirectory) {}
@@ -36,11 +40,14 @@ public final class BackupService implements AutoCloseable {
 
   private final BackupContext context;
   private final BackupHost host;
+  private final BackupAdopter adopter;
+  private final RestorePlans restorePlans = new RestorePlans();
 
   /** Starts the backups that this device hosts. */
   public BackupService(BackupContext context) {
     this.context = context;
     host = new BackupHost(context);
+    adopter = new BackupAdopter(context);
     context.content().getBackupTransfers().serveBackups(host);
   }
 
@@ -57,10 +64,15 @@ public final class BackupService implements AutoCloseable {
           ErrorCode.NOT_A_DIRECTORY,
           path + " is a file: back up its directory, or a folder that links it");
     }
-    var _ = new SourceFiles(view, source, null); // Refuses a rule that the backup would change.
+    var _ = new SourceFiles(view, source); // Refuses a rule that the backup would change.
     Target resolved = resolveTarget(view, target);
     Backup created = Backup.create(resolved.volume(), source, resolved.subdirectory());
-    Backup existing = Backup.find(view.getSnapshot(), created.id());
+    // A backup follows its path to a directory that has replaced its source.
+    Backup existing =
+        Backup.listAll(view.getSnapshot()).stream()
+            .filter(each -> each.volume().equals(created.volume()) && each.hasSource(view, source))
+            .max(Comparator.comparing(each -> each.id().equals(created.id())))
+            .orElse(null);
     if (existing == null && Backup.listAll(view.getSnapshot()).size() >= MAX_BACKUP_COUNT) {
       throw new HometreeException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -150,45 +162,22 @@ public final class BackupService implements AutoCloseable {
   }
 
   /**
-   * Returns a page of the entries at or below {@code path} at {@code millis}, from the best backup
-   * that contains {@code path}, or else from those that it contains.
+   * Returns a page of the entries at or below {@code path} at {@code millis}.
    *
    * @param millis {@link Long#MAX_VALUE} for the present
    */
   public RestorePage listRestoredFiles(
       String path, @Nullable String target, long millis, @Nullable String cursor) {
-    TreeView view = context.tree().getView();
-    String[] parts = cursor == null ? null : cursor.split(":", -1);
-    if (parts != null && parts.length != 2) {
-      throw new HometreeException(
-          ErrorCode.INVALID_REQUEST, "\"%s\" is not a cursor of this request".formatted(cursor));
-    }
-    RestorePlan plan =
-        new RestorePlan(view, context.content(), selectBackups(view, null, target), path);
-    RestorePlan.Part part = plan.findPart(parts == null ? null : parts[0]);
-    Backup backup = part.backup();
-    RestoreQuery query =
-        new RestoreQuery(
-            backup.id(), part.innerPath(), millis, parts == null ? Id.NONE : Id.parse(parts[1]));
-    RestoreQuery.Result result;
-    try {
-      result =
-          RestoreQuery.Result.decode(
-              context.content().getBackupTransfers().sendQuery(backup.volume(), query.encode()));
-    } catch (HometreeException e) {
-      throw new HometreeException(
-          e.getCode(), "cannot read the backup of %s: %s".formatted(path, e.getMessage()), e);
-    }
-    RestorePlan.Part next = result.nextPosition().isNone() ? plan.findNextPart(part) : part;
-    return new RestorePage(
-        backup.volume(),
-        result.files().stream().map(file -> file.withPrefix(part.outerPath())).toList(),
-        next == null ? null : next.backup().id() + ":" + result.nextPosition(),
-        result.isIncomplete());
+    return cursor != null
+        ? restorePlans.readPage(cursor)
+        : restorePlans.readFirstPage(
+            new RestorePlan(
+                context, selectBackups(context.tree().getView(), null, target), path, millis));
   }
 
   @Override
   public void close() {
+    adopter.close();
     host.close();
   }
 
@@ -215,15 +204,28 @@ public final class BackupService implements AutoCloseable {
 
   private static List<Backup> selectBackups(
       TreeView view, @Nullable String path, @Nullable String target) {
-    Id volume = target == null ? null : resolveTarget(view, target).volume();
-    List<String> names = path == null ? null : RestorePlan.foldPath(path);
+    Household household = view.getSnapshot().getHousehold();
+    List<Backup> live = Backup.listAll(view.getSnapshot());
+    // A backup whose volume was removed shows until it is stopped or replaced.
+    List<Backup> orphans =
+        Backup.listOrphans(view.getSnapshot()).stream()
+            .filter(orphan ->
+                !orphan.isStopped()
+                    && (target == null
+                        || target.equals(
+                            Objects.requireNonNull(household.volumes().get(orphan.volume()))
+                                .name()))
+                    && live.stream()
+                        .noneMatch(
+                            each -> !each.isStopped() && each.sourceId().equals(orphan.sourceId())))
+            .toList();
+    Id volume =
+        target == null ? null : orphans.isEmpty() ? resolveTarget(view, target).volume() : Id.NONE;
     List<Backup> backups =
-        Backup.listAll(view.getSnapshot()).stream()
-            .filter(backup -> volume == null || backup.volume().equals(volume))
-            .filter(backup ->
-                names == null
-                    || names.equals(RestorePlan.foldPath(backup.getCurrentPath(view)))
-                    || names.equals(RestorePlan.foldPath(backup.sourcePath())))
+        Stream.concat(
+                live.stream().filter(backup -> volume == null || backup.volume().equals(volume)),
+                orphans.stream())
+            .filter(backup -> path == null || backup.hasSourcePath(view, path))
             .toList();
     if (path != null && backups.isEmpty()) {
       throw new HometreeException(
@@ -254,6 +256,10 @@ public final class BackupService implements AutoCloseable {
   }
 
   private HometreeException createHostRefusal(Backup backup, String action) {
+    if (backup.isOrphan(context.replica().getSnapshot())) {
+      return new HometreeException(
+          ErrorCode.OWNER_UNREACHABLE, backup.sourcePath() + ": " + backup.describeRemovedVolume());
+    }
     Household household = context.replica().getSnapshot().getHousehold();
     return new HometreeException(
         ErrorCode.FORBIDDEN,

@@ -56,14 +56,14 @@ public record BackupStatus(
     RecordTable table = snapshot.getTable();
     Volume volume = Objects.requireNonNull(snapshot.getHousehold().volumes().get(backup.volume()));
     HostReport report = HostReport.read(snapshot, backup);
-    boolean isHostActive = snapshot.getHousehold().isActive(volume.host());
+    boolean isHeld = snapshot.getHousehold().isActive(volume.host()) && !backup.isOrphan(snapshot);
     RoaringBitmap rows = new RoaringBitmap();
     Entry source = backup.findSource(view);
     try {
       if (source == null) {
         report = report.withProblem(backup.describeMissingSource());
       } else {
-        new SourceFiles(view, source, null).listings.forEach(listing -> rows.or(listing.rows()));
+        new SourceFiles(view, source).listings.forEach(listing -> rows.or(listing.rows()));
       }
     } catch (HometreeException e) {
       if (e.getCode() != ErrorCode.INVALID_REQUEST) {
@@ -71,7 +71,9 @@ public record BackupStatus(
       }
       report = report.withProblem(e.getMessage());
     }
-    if (!isHostActive) {
+    if (backup.isOrphan(snapshot)) {
+      report = report.withProblem(backup.describeRemovedVolume());
+    } else if (!isHeld) {
       report = report.withProblem("its host is retired; attach its volume to another device");
     }
     long fileCount = 0;
@@ -82,7 +84,7 @@ public record BackupStatus(
       if (table.getType(row) == RecordType.FILE) {
         fileCount++;
         byteCount += table.getSize(row);
-        if (!isHostActive || !BackupCopies.isCurrent(snapshot, row, field)) {
+        if (!isHeld || !BackupCopies.isCurrent(snapshot, row, field)) {
           missingRows
               .computeIfAbsent(view.getRowAccess().findVolume(row), _ -> new RoaringBitmap())
               .add(row);

@@ -33,9 +33,9 @@ final class BackupWorker implements AutoCloseable {
   /** A volume is attached within this time after a start. */
   private static final Duration START_TIME = Duration.ofSeconds(10);
 
+  final String id;
+  final Id volume;
   private final BackupContext context;
-  private final String id;
-  private final Id volume;
   private final Deadline startEnd = Deadline.after(START_TIME);
   private final Job job;
   private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();

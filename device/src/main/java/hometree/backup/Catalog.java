@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * one thread, except for the reads of {@link #index}. After a failed write it must be opened again.
  */
 final class Catalog {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MIN_COMPACTED_SEGMENTS = 256;
   private static final int HISTORIES_PER_ALLOWED_SEGMENT = 100;
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9]{12}-[0-9a-f]{8}");
@@ -45,6 +45,9 @@ final class Catalog {
   private final VolumePath path;
   private final TreeSet<String> segmentNames = new TreeSet<>();
   private long nextNumber;
+
+  /** Whether a segment that the index lacks was damaged or missing. */
+  private boolean isDamaged;
 
   /** Opens the catalog in {@code path}, and brings its index in {@code store} up to date. */
   Catalog(ManagedDirectory directory, VolumePath path, KeyValueStore store, Id volume) {
@@ -65,7 +68,7 @@ final class Catalog {
             segmentNames.add(name.toString());
           }
         });
-    nextNumber = segmentNames.isEmpty() ? 0 : Long.parseLong(segmentNames.getLast(), 0, 12, 10) + 1;
+    nextNumber = segmentNames.isEmpty() ? 0 : parseNumber(segmentNames.getLast()) + 1;
     String appliedName = index.loadState(new CatalogState());
     if (appliedName != null && segmentNames.isEmpty()) {
       // The directory was deleted, perhaps with the copies, which a scrub finds out.
@@ -93,6 +96,20 @@ final class Catalog {
     }
   }
 
+  /** Saves the settings without a write to the volume, which a later segment makes up for. */
+  void saveStateInIndex() {
+    index.applySegment(segmentNames.getLast(), List.of(), state);
+  }
+
+  /** Returns whether the last segment has left the disk while the volume is attached. */
+  boolean isDeleted() {
+    try {
+      return !isEmpty() && directory.readAttributes(resolveSegment(segmentNames.getLast())) == null;
+    } catch (HometreeException e) {
+      return false; // An absent or failing disk may still have the copies.
+    }
+  }
+
   boolean isEmpty() {
     return segmentNames.isEmpty();
   }
@@ -115,7 +132,7 @@ final class Catalog {
         String.format(
             Locale.ROOT, "%012d-%08x", nextNumber++, ThreadLocalRandom.current().nextInt());
     ByteWriter writer = state.encodeSettings(new ByteWriter().writeVarint(FORMAT_VERSION));
-    state.encodeCompleteSince(writer.writeList(histories, FileHistory::encode));
+    state.encodeCoverage(writer.writeList(histories, FileHistory::encode));
     try (StagedFile file = directory.stageFile()) {
       file.write(ByteBuffer.wrap(writer.toChecksummedArray()));
       var _ = file.finish(System.currentTimeMillis());
@@ -125,7 +142,13 @@ final class Catalog {
     index.applySegment(name, histories, state);
   }
 
+  private static long parseNumber(String segmentName) {
+    return Long.parseLong(segmentName, 0, 12, 10);
+  }
+
   private void replaySegment(String name) {
+    String previousName = segmentNames.lower(name);
+    isDamaged |= previousName != null && parseNumber(name) > parseNumber(previousName) + 1;
     ByteReader reader;
     try (InputStream input = Channels.newInputStream(directory.openFile(resolveSegment(name)))) {
       reader = ByteReader.ofChecksummed(input.readAllBytes());
@@ -137,17 +160,21 @@ final class Catalog {
     } catch (MalformedDataException e) {
       LOG.warn(
           "{} is damaged; its copies stay on the disk, but are not listed", resolveSegment(name));
-      state.scrubbedMillis = 1;
+      isDamaged = true;
+      state.recordDamage(System.currentTimeMillis());
       return;
     }
-    if (reader.readVarint() != FORMAT_VERSION) {
+    if (reader.readVarint() > FORMAT_VERSION) {
       throw new HometreeException(
           ErrorCode.UNSUPPORTED_VERSION,
           "a newer hometree wrote " + path + "; upgrade this device");
     }
     state.decodeSettings(reader);
     List<FileHistory> histories = reader.readList(FileHistory::decode);
-    state.decodeCompleteSince(reader);
+    state.decodeCoverage(reader);
+    if (isDamaged) {
+      state.recordDamage(System.currentTimeMillis());
+    }
     index.applySegment(name, histories, state);
   }
 

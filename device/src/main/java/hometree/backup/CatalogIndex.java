@@ -40,7 +40,7 @@ final class CatalogIndex {
     state.decodeSettings(reader);
     state.decodeCounts(reader);
     String segmentName = reader.readString();
-    state.decodeCompleteSince(reader);
+    state.decodeCoverage(reader);
     return segmentName;
   }
 
@@ -93,7 +93,7 @@ final class CatalogIndex {
     }
     ByteWriter value =
         state.encodeCounts(state.encodeSettings(new ByteWriter())).writeString(segmentName);
-    state.encodeCompleteSince(value);
+    state.encodeCoverage(value);
     additions.add(new Mutation(startKey('s').toByteArray(), value.toByteArray()));
     removals.addAll(additions);
     store.write(removals, false);

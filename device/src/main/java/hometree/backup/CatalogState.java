@@ -22,6 +22,9 @@ final class CatalogState {
   /** When the backup began, or the latest end of an expired span. Earlier states may lack files. */
   volatile long completeSinceMillis = Long.MIN_VALUE;
 
+  /** Null until the first plan of a new, damaged or upgraded catalog has ended. */
+  volatile @Nullable PlanPosition position;
+
   /** Adds {@code history} to the counts {@code factor} times, which is 1 or -1. */
   void countHistory(@Nullable FileHistory history, int factor) {
     if (history != null && !history.spans().isEmpty()) {
@@ -54,17 +57,28 @@ final class CatalogState {
     scrubPosition = reader.readId();
   }
 
-  /** Writes the last field of a segment and of the index's state. */
-  ByteWriter encodeCompleteSince(ByteWriter writer) {
-    return completeSinceMillis == Long.MIN_VALUE
-        ? writer
-        : writer.writeSignedVarint(completeSinceMillis);
+  /** Writes the last fields of a segment and of the index's state. */
+  void encodeCoverage(ByteWriter writer) {
+    writer.writeSignedVarint(completeSinceMillis);
+    PlanPosition current = position;
+    if (current != null) {
+      current.encode(writer);
+    }
   }
 
-  void decodeCompleteSince(ByteReader reader) {
+  /** Format 1 has no position, and may lack the time. */
+  void decodeCoverage(ByteReader reader) {
     if (reader.hasRemaining()) {
       completeSinceMillis = reader.readSignedVarint();
     }
+    position = reader.hasRemaining() ? PlanPosition.decode(reader) : null;
+  }
+
+  /** Notes that histories were lost, so that only the state from {@code nowMillis} is complete. */
+  void recordDamage(long nowMillis) {
+    completeSinceMillis = Math.max(completeSinceMillis, nowMillis);
+    position = null;
+    scrubbedMillis = 1;
   }
 
   ByteWriter encodeCounts(ByteWriter writer) {

@@ -1,8 +1,10 @@
 package hometree.backup;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
+import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
@@ -10,13 +12,18 @@ import hometree.replica.Replica;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.BackupCopies;
 import hometree.tree.copies.Fingerprint;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the household which content version of each file a backup holds. */
 final class CopyPublisher {
+  private static final int BATCH_SIZE = 1000;
+
   private CopyPublisher() {}
 
   /**
@@ -28,11 +35,11 @@ final class CopyPublisher {
     Map<RecordKey, Body> copies = new LinkedHashMap<>();
     Map<RecordKey, Body> digests = new LinkedHashMap<>();
     for (FileHistory history : histories) {
-      if (!snapshot.covers(history.revision())) {
+      Revision listed = snapshot.findWinner(RecordKey.ofEntity(history.file()));
+      if (listed == null || history.isDirectory()) {
         continue;
       }
-      Copy copy =
-          history.streamOpenSpans().findAny().isPresent() ? history.findNewestIntactCopy() : null;
+      Copy copy = selectCopy(snapshot, history, listed);
       RecordKey key = new RecordKey(history.file(), backup.getCopyField());
       Revision published = snapshot.findWinner(key);
       if (copy == null) {
@@ -59,5 +66,43 @@ final class CopyPublisher {
         return true;
       });
     }
+  }
+
+  /** Publishes each history of {@code catalog}, and withdraws the copies of all other files. */
+  static void publishCatalog(Replica replica, Backup backup, Catalog catalog) {
+    catalog.index.forEachPage(page -> publishCopies(replica, backup, page));
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    String field = backup.getCopyField();
+    List<FileHistory> absent = new ArrayList<>();
+    for (int row = 0; row < snapshot.getRowCount(); row++) {
+      if (snapshot.isLive(row)
+          && table.getType(row) == RecordType.PROPERTY
+          && table.getField(table.getRecord(row)).equals(field)) {
+        Id file = table.readWinner(row).key().subject();
+        if (catalog.index.findHistory(file) == null) {
+          absent.add(FileHistory.createEmpty(file, false));
+        }
+      }
+      if (absent.size() == BATCH_SIZE || row + 1 == snapshot.getRowCount()) {
+        publishCopies(replica, backup, absent);
+        absent.clear();
+      }
+    }
+  }
+
+  /** No record can name a version whose revision is pending or lost; see {@link RevisionState}. */
+  private static @Nullable Copy selectCopy(
+      ReplicaSnapshot snapshot, FileHistory history, Revision listed) {
+    if (history.streamOpenSpans().findAny().isEmpty()) {
+      return null;
+    }
+    if (history.hasIntactCopy(listed.contentVersion())) {
+      return history.findCopy(listed.contentVersion());
+    }
+    return history
+        .withCopies(
+            history.copies().stream().filter(copy -> snapshot.covers(copy.version())).toList())
+        .findNewestIntactCopy();
   }
 }

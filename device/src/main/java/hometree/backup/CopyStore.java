@@ -6,9 +6,9 @@ import hometree.managed.StagedFile;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.replica.Replica;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ReservedNames;
-import hometree.store.KeyValueStore;
 import hometree.tree.column.Names;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,11 +44,17 @@ final class CopyStore {
    */
   private final Set<Id> displacedFiles = new HashSet<>();
 
-  CopyStore(ManagedDirectory directory, Backup backup, KeyValueStore store) {
+  CopyStore(ManagedDirectory directory, Backup backup, Replica replica) {
     this.directory = directory;
-    layout = BackupLayout.of(backup);
     directory.createPrivateDirectory(VolumePath.ROOT.resolve(ReservedNames.BACKUPS));
-    catalog = new Catalog(directory, layout.getCatalogPath(), store, backup.volume());
+    BackupLayout existing = BackupLayout.find(directory, backup, replica.getSnapshot());
+    layout = existing != null ? existing : BackupLayout.of(backup);
+    catalog = new Catalog(directory, layout.getCatalogPath(), replica.getStore(), backup.volume());
+    if (existing == null) {
+      // Any copies that the index has were deleted, or were on a disk that has been replaced.
+      catalog.index.forEachPage(
+          page -> catalog.saveHistories(page.stream().map(CopyStore::markDamaged).toList()));
+    }
   }
 
   ManagedDirectory getDirectory() {
@@ -139,6 +145,11 @@ final class CopyStore {
     subdirectories.forEach(this::deleteTree);
     deletions.add(new FileChange.Delete(path));
     requireSuccess(directory.applyChanges(deletions));
+  }
+
+  private static FileHistory markDamaged(FileHistory history) {
+    return history.withCopies(
+        history.copies().stream().map(copy -> copy.withDamage(true)).toList());
   }
 
   private static void requireSuccess(List<FileChange.Failure> failures) {

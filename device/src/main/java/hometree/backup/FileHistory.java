@@ -4,8 +4,10 @@ import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -15,18 +17,45 @@ import org.jspecify.annotations.Nullable;
  * All that a backup knows of one file or empty directory. Immutable.
  *
  * @param volume the volume that last had the file
- * @param revision the newest revision that was recorded; a replica that lacks it changes nothing
+ * @param revision the newest revision that was recorded; see {@link RevisionState}
  * @param spans the oldest first
  * @param copies the oldest first
  */
 record FileHistory(
     Id file, Id volume, Id revision, boolean isDirectory, List<Span> spans, List<Copy> copies) {
+  /** Up to this many spans of a folder keep their versions, which another backup may hold. */
+  private static final int MAX_UNMERGED_SPANS = 32;
+
   static FileHistory createEmpty(Id file, boolean isDirectory) {
     return new FileHistory(file, Id.NONE, Id.NONE, isDirectory, List.of(), List.of());
   }
 
-  @Nullable Span findOpenSpan(String folder) {
-    return streamOpenSpans().filter(span -> span.folder().equals(folder)).findAny().orElse(null);
+  /** Returns an {@link #isGap}. {@code id} is that of a revision which created no entry. */
+  static FileHistory createGap(Id id, Id volume, Interval times, Retention.Time now) {
+    Span span =
+        Span.open("", new Placement("", Id.NONE, Id.NONE), times.start()).close(times.end(), now);
+    return new FileHistory(id, volume, Id.NONE, true, List.of(span.markUncertain()), List.of());
+  }
+
+  /** Returns whether this stands for files of which not even a name is known. */
+  boolean isGap() {
+    return !spans.isEmpty() && spans.getFirst().path().isEmpty();
+  }
+
+  @Nullable Span findSpan(String folder, long millis) {
+    return spans.stream()
+        .filter(span -> span.folder().equals(folder) && span.contains(millis))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns the time of the last change in {@code folder}, or {@link Long#MIN_VALUE}. */
+  long findLastChangeMillis(String folder) {
+    return spans.stream()
+        .filter(span -> span.folder().equals(folder))
+        .mapToLong(Span::getLastChangeMillis)
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   Stream<Span> streamOpenSpans() {
@@ -79,32 +108,102 @@ record FileHistory(
   }
 
   /**
-   * Appends {@code span}. Closed spans without a copy merge, because a file may never be copied.
+   * Replaces the spans of {@code folder} from {@code startMillis} with {@code newSpans}, which are
+   * in order and begin no earlier. Every copy keeps a span, if only an empty one.
    */
-  FileHistory addSpan(Span span) {
-    List<Span> result = new ArrayList<>(spans);
-    result.add(span);
-    for (int index = result.size() - 1; index > 0; index--) {
-      Span earlier = result.get(index - 1);
-      Span later = result.get(index);
-      if (earlier.path().equals(later.path())
-          && earlier.toMillis() == later.fromMillis()
-          && !later.isOpen()
-          && findCopy(earlier.version()) == null
-          && findCopy(later.version()) == null) {
-        result.remove(index);
-        result.set(
-            index - 1,
-            new Span(
-                later.folder(),
-                later.path(),
-                Id.NONE,
-                earlier.fromMillis(),
-                later.toMillis(),
-                later.ending()));
+  FileHistory replaceSpans(
+      String folder, long startMillis, List<Span> newSpans, Retention.Time now) {
+    List<Span> result = new ArrayList<>();
+    List<Span> continued = new ArrayList<>();
+    List<Span> dropped = new ArrayList<>();
+    for (Span span : spans) {
+      if (!span.folder().equals(folder)) {
+        result.add(span);
+      } else if (span.fromMillis() >= startMillis) {
+        dropped.add(span);
+      } else {
+        continued.add(span.toMillis() <= startMillis ? span : span.close(startMillis, now));
       }
     }
+    continued.addAll(newSpans);
+    for (Span span : mergeSpans(continued)) {
+      // A repeated plan must not restart the retention of a span.
+      result.add(
+          spans.stream()
+              .filter(old -> !old.isOpen() && old.close(old.toMillis(), now).equals(span))
+              .findAny()
+              .orElse(span));
+    }
+    for (Span span : dropped) {
+      if (findCopy(span.version()) != null
+          && result.stream().noneMatch(kept -> kept.version().equals(span.version()))) {
+        result.add(span.withStart(startMillis).close(startMillis, now));
+      }
+    }
+    result.sort(Comparator.comparingLong(Span::fromMillis).thenComparingLong(Span::toMillis));
     return withSpans(result);
+  }
+
+  /** Records that the bytes of {@code version}, unless it has a copy, are likely {@code other}. */
+  FileHistory equateVersion(Id version, Id other) {
+    return findCopy(version) != null
+        ? this
+        : withSpans(
+            spans.stream()
+                .map(span ->
+                    span.version().equals(version) && !span.isOpen()
+                        ? span.withPlacement(span.placement().withVersion(other)).markUncertain()
+                        : span)
+                .toList());
+  }
+
+  /** Gives each open span of format 1 the parent of its equal in {@code placementsByFolder}. */
+  FileHistory addParents(Map<String, Placement> placementsByFolder) {
+    return withSpans(
+        spans.stream()
+            .map(span -> {
+              Placement listed = placementsByFolder.get(span.folder());
+              return span.isOpen()
+                      && listed != null
+                      && Placement.areConsistent(span.placement(), listed)
+                  ? span.withPlacement(listed)
+                  : span;
+            })
+            .toList());
+  }
+
+  /**
+   * Joins equal neighbours in {@code ordered}, the spans of one folder. Those of different content
+   * that was never copied become one of an unknown version, because a file may never be copied.
+   */
+  private List<Span> mergeSpans(List<Span> ordered) {
+    Id openVersion =
+        ordered.isEmpty() || !ordered.getLast().isOpen() ? null : ordered.getLast().version();
+    Predicate<Span> isUncopied =
+        span ->
+            ordered.size() > MAX_UNMERGED_SPANS
+                && findCopy(span.version()) == null
+                && !span.version().equals(openVersion);
+    List<Span> result = new ArrayList<>();
+    for (Span later : ordered) {
+      Span earlier = result.isEmpty() ? null : result.getLast();
+      Placement unknown = later.placement().withVersion(Id.NONE);
+      boolean isEqual = earlier != null && earlier.placement().equals(later.placement());
+      if (earlier != null
+          && earlier.toMillis() == later.fromMillis()
+          && earlier.isUncertain() == later.isUncertain()
+          && (isEqual
+              || (earlier.path().equals(later.path())
+                  && isUncopied.test(earlier)
+                  && isUncopied.test(later)))) {
+        result.set(
+            result.size() - 1,
+            (isEqual ? later : later.withPlacement(unknown)).withStart(earlier.fromMillis()));
+      } else {
+        result.add(later);
+      }
+    }
+    return result;
   }
 
   /** Adds {@code copy}, or replaces the one of its version. */

@@ -3,16 +3,35 @@ package hometree.backup;
 import hometree.model.Id;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A set of IDs that takes about a bit for each of a stream's consecutive ones. Not thread-safe. */
 final class IdSet {
-  private final TreeMap<Long, RoaringBitmap> sequencesByStream = new TreeMap<>();
+  private final TreeMap<Long, RoaringBitmap> sequencesByStream =
+      new TreeMap<>(Long::compareUnsigned);
 
   void addId(Id id) {
     sequencesByStream
         .computeIfAbsent(id.stream(), _ -> new RoaringBitmap())
         .add((int) id.sequence());
+  }
+
+  boolean containsId(Id id) {
+    RoaringBitmap sequences = sequencesByStream.get(id.stream());
+    return sequences != null && sequences.contains((int) id.sequence());
+  }
+
+  /** Returns the least ID after {@code position} in the order of {@link Id}, or null. */
+  @Nullable Id findNext(Id position) {
+    for (var entry : sequencesByStream.tailMap(position.stream()).entrySet()) {
+      long first = entry.getKey() == position.stream() ? position.sequence() + 1 : 0;
+      long sequence = entry.getValue().nextValue((int) first);
+      if (sequence >= 0) {
+        return new Id(entry.getKey(), sequence);
+      }
+    }
+    return null;
   }
 
   void removeId(Id id) {
@@ -32,9 +51,13 @@ final class IdSet {
     return id;
   }
 
+  void addAll(IdSet other) {
+    other.sequencesByStream.forEach((stream, sequences) ->
+        sequencesByStream.computeIfAbsent(stream, _ -> new RoaringBitmap()).or(sequences));
+  }
+
   void moveTo(IdSet target) {
-    sequencesByStream.forEach((stream, sequences) ->
-        target.sequencesByStream.computeIfAbsent(stream, _ -> new RoaringBitmap()).or(sequences));
+    target.addAll(this);
     sequencesByStream.clear();
   }
 

@@ -36,7 +36,7 @@ public record LostFiles(long fileCount, long byteCount, List<LostFile> files) {
           Entry root =
               household.retiredDevices().contains(volume.host()) ? view.findById(id) : null;
           if (root != null) {
-            for (SourceFiles.Listing listing : new SourceFiles(view, root, null).listings) {
+            for (SourceFiles.Listing listing : new SourceFiles(view, root).listings) {
               listing.rows().stream()
                   .filter(row ->
                       table.getType(row) == RecordType.FILE

@@ -30,6 +30,9 @@ final class OpenBackup implements AutoCloseable {
   /** Plans take at most a tenth of the time. */
   private static final int PLAN_PAUSE_FACTOR = 9;
 
+  /** Bounds the time for which deleted copies are counted. */
+  private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
+
   final CopyStore store;
   final Scrubber scrubber;
   private final BackupContext context;
@@ -45,6 +48,9 @@ final class OpenBackup implements AutoCloseable {
   private String sourceProblem = "";
   private boolean isStale;
 
+  /** A first plan publishes every copy. A backup that cannot plan does so separately. */
+  private boolean isPublished;
+
   OpenBackup(
       BackupContext context,
       Backup backup,
@@ -54,13 +60,13 @@ final class OpenBackup implements AutoCloseable {
     this.context = context;
     this.backup = backup;
     this.isCancelled = isCancelled;
-    store = new CopyStore(directory, backup, context.replica().getStore());
+    store = new CopyStore(directory, backup, context.replica());
     if (store.catalog.isEmpty()) {
       store.catalog.state.completeSinceMillis =
           Retention.limitToHouseholdDate(
               context.clock().millis(), context.replica().getSnapshot().getHousehold());
     }
-    planner = new Planner(context, store, this::publishHistories);
+    planner = new Planner(context, store, backup.volume(), this::publishHistories);
     fetcher = new Fetcher(context, store, onProgress);
     scrubber = new Scrubber(context, store, onProgress);
     countedNanos = context.scheduler().getMonotonicNanos();
@@ -80,6 +86,10 @@ final class OpenBackup implements AutoCloseable {
     if (nowNanos - nextPlanNanos >= 0) {
       updatePlan();
     }
+    if (!isPublished && (backup.isStopped() || !sourceProblem.isEmpty())) {
+      CopyPublisher.publishCatalog(context.replica(), backup, store.catalog);
+      isPublished = true;
+    }
     if (!backup.isStopped()) {
       fetcher.startDownloads();
       commitDownloads();
@@ -97,13 +107,13 @@ final class OpenBackup implements AutoCloseable {
     }
     return isScrubbing || (fetcher.hasFiles() && !backup.isStopped())
         ? Duration.ofSeconds(1)
-        : Duration.ofHours(1);
+        : IDLE_INTERVAL;
   }
 
-  /** Brings the catalog up to date with this device's tree. */
-  void updatePlan() {
+  /** Brings the catalog up to date with this device's tree, and returns whether it can. */
+  boolean updatePlan() {
     if (backup.isStopped() || isPlanCurrent()) {
-      return;
+      return !backup.isStopped() && sourceProblem.isEmpty();
     }
     long startNanos = context.scheduler().getMonotonicNanos();
     TreeView view = context.tree().getBackgroundView();
@@ -125,6 +135,7 @@ final class OpenBackup implements AutoCloseable {
         endNanos
             + Math.min(
                 PLAN_PAUSE_FACTOR * (endNanos - startNanos), Duration.ofSeconds(3).toNanos());
+    return sourceProblem.isEmpty();
   }
 
   void setKeepDays(int keepDays) {
@@ -155,7 +166,7 @@ final class OpenBackup implements AutoCloseable {
   }
 
   boolean isStale() {
-    return isStale;
+    return isStale || store.catalog.isDeleted();
   }
 
   @Override

@@ -1,21 +1,14 @@
 package hometree.backup;
 
-import static hometree.index.RecordTable.NONE;
-
-import hometree.index.ChangeFeed;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
-import hometree.model.RecordKey;
-import hometree.model.RecordState;
-import hometree.model.RecordType;
 import hometree.model.Revision;
-import hometree.model.VersionVector;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -34,23 +27,35 @@ final class Planner {
 
   private final BackupContext context;
   private final CopyStore store;
+  private final Id managedVolume;
   private final Consumer<Collection<FileHistory>> onCompared;
-  private final Map<Id, FileHistory> batch = new LinkedHashMap<>();
+  private final List<FileHistory> comparedBatch = new ArrayList<>();
+  private final List<FileHistory> changedBatch = new ArrayList<>();
 
-  /** The records of each {@link SourceFiles.Listing} at {@link #position}. */
-  private Map<String, RoaringBitmap> recordsByFolder = Map.of();
+  /** The records of each {@link SourceFiles.Listing} at the last plan. */
+  private @Nullable Map<String, RoaringBitmap> recordsByFolder;
 
-  private @Nullable VersionVector position;
   private @Nullable PlannedRows plannedRows;
   private int rebuildCount;
+  private boolean isPositionUnsaved;
+
+  /** The {@link RevisionState#PENDING} files, whose changes since {@link #skippedMillis} wait. */
+  private IdSet pendingFiles = new IdSet();
+
+  private long skippedMillis = Long.MAX_VALUE;
 
   /** The size of the source before the changes of the running plan. */
   private long fileCount;
 
   /** {@code onCompared} receives the saved histories of the entries that a plan has examined. */
-  Planner(BackupContext context, CopyStore store, Consumer<Collection<FileHistory>> onCompared) {
+  Planner(
+      BackupContext context,
+      CopyStore store,
+      Id managedVolume,
+      Consumer<Collection<FileHistory>> onCompared) {
     this.context = context;
     this.store = store;
+    this.managedVolume = managedVolume;
     this.onCompared = onCompared;
   }
 
@@ -60,60 +65,59 @@ final class Planner {
     // In a virtual folder, digests decide which of several copies is listed.
     if (!source.volume().isNone() && plannedRows != null && plannedRows.hasSameEntries(snapshot)) {
       store.moveDisplacedCopies();
-      plannedRows = PlannedRows.of(snapshot);
+      plannedRows = plannedRows.skipRows(snapshot);
       return;
     }
-    RecordTable table = snapshot.getTable();
-    // A rebuilt index numbers the records anew.
-    int newRebuildCount = context.replica().getRebuildCount();
-    ChangeFeed changes =
-        position == null || rebuildCount != newRebuildCount
-            ? null
-            : ChangeFeed.openAfter(snapshot, position);
-    SourceFiles files = new SourceFiles(view, source, changes);
+    CatalogState state = store.catalog.state;
+    long nowMillis = context.clock().millis();
+    long startMillis =
+        state.historyCount == 0
+            ? state.completeSinceMillis
+            : Retention.limitToHouseholdDate(nowMillis, snapshot.getHousehold());
+    SourceFiles files = new SourceFiles(view, source);
+    UnseenChanges changes =
+        new UnseenChanges(
+            snapshot, state.position, plannedRows == null ? 0 : plannedRows.findNextRow(snapshot));
+    SourceComparison comparison = new SourceComparison(view, files, changes, getTime());
     long newFileCount =
         files.listings.stream().mapToLong(listing -> listing.rows().getLongCardinality()).sum();
-    if (position == null) {
+    if (recordsByFolder == null) {
       fileCount = newFileCount;
     }
-    Map<String, RoaringBitmap> newRecords = new HashMap<>();
-    for (SourceFiles.Listing listing : files.listings) {
-      RoaringBitmap known = changes == null ? null : recordsByFolder.get(listing.folder());
-      RoaringBitmap records =
-          newRecords.computeIfAbsent(listing.folder(), _ -> new RoaringBitmap());
-      for (int row : listing.rows()) {
-        records.add(table.getRecord(row));
-        if (known == null
-            || changes == null
-            || !known.contains(table.getRecord(row))
-            || listing.movedRows().contains(row)
-            || changes.contains(table.getRevisionId(row))) {
-          compareRow(view, files, listing, row, changes);
-          saveFullBatch(isCancelled);
-        }
+    // A rebuilt index numbers the records anew.
+    int newRebuildCount = context.replica().getRebuildCount();
+    Map<String, RoaringBitmap> newRecords = listRecords(snapshot.getTable(), files);
+    IdSet skippedFiles = pendingFiles;
+    pendingFiles = new IdSet();
+    IdSet candidates =
+        listCandidates(
+            snapshot.getTable(),
+            comparison,
+            rebuildCount == newRebuildCount ? recordsByFolder : null,
+            newRecords);
+    candidates.addAll(skippedFiles);
+    while (!candidates.isEmpty()) {
+      Id file = candidates.takeFirst();
+      compareFile(snapshot, comparison, file, skippedFiles.containsId(file));
+      if (comparedBatch.size() >= BATCH_SIZE) {
+        saveBatch();
+      }
+      if (isCancelled.getAsBoolean()) {
+        throw new CancellationException();
       }
     }
-    saveBatch();
-    if (changes == null) {
-      store.catalog.index.forEachPage(page -> {
-        page.forEach(history -> closeUnlistedSpans(snapshot, history.file(), history, newRecords));
-        saveFullBatch(isCancelled);
-      });
-    } else {
-      recordsByFolder.forEach((folder, records) -> {
-        for (int record :
-            RoaringBitmap.andNot(records, newRecords.getOrDefault(folder, new RoaringBitmap()))) {
-          Id file = table.getRecordId(record);
-          closeUnlistedSpans(snapshot, file, store.catalog.index.findHistory(file), newRecords);
-          saveFullBatch(isCancelled);
-        }
-      });
+    FileHistory gap = comparison.findGap(managedVolume);
+    if (gap != null) {
+      changedBatch.add(gap);
     }
-    saveBatch();
+    saveLastBatch(changes.advancePosition(startMillis, nowMillis));
     store.moveDisplacedCopies();
+    skippedMillis =
+        pendingFiles.isEmpty()
+            ? Long.MAX_VALUE
+            : Math.min(skippedMillis, changes.getTimes().start());
     recordsByFolder = newRecords;
     fileCount = newFileCount;
-    position = snapshot.getVector();
     plannedRows = PlannedRows.of(snapshot);
     rebuildCount = newRebuildCount;
   }
@@ -125,135 +129,71 @@ final class Planner {
     FileHistory result = history.withOrigin(history.volume(), revision.id());
     for (Span span : history.streamOpenSpans().toList()) {
       long sinceMillis = Math.max(span.fromMillis(), revision.timestamp());
+      Placement placement = span.placement().withVersion(revision.contentVersion());
       result =
-          result
-              .closeSpan(span.folder(), sinceMillis, now)
-              .addSpan(
-                  Span.open(span.folder(), span.path(), revision.contentVersion(), sinceMillis));
+          result.replaceSpans(
+              span.folder(),
+              sinceMillis,
+              List.of(Span.open(span.folder(), placement, sinceMillis)),
+              now);
     }
     return result;
   }
 
-  private void compareRow(
-      TreeView view,
-      SourceFiles files,
-      SourceFiles.Listing listing,
-      int row,
-      @Nullable ChangeFeed changes) {
-    ReplicaSnapshot snapshot = view.getSnapshot();
-    RecordState state = snapshot.getTable().readState(row);
-    Revision winner = state.winner();
-    Id file = winner.key().subject();
-    boolean isDirectory = winner.body().type() == RecordType.DIRECTORY;
+  private static Map<String, RoaringBitmap> listRecords(RecordTable table, SourceFiles files) {
+    Map<String, RoaringBitmap> result = new HashMap<>();
+    for (SourceFiles.Listing listing : files.listings) {
+      RoaringBitmap records = result.computeIfAbsent(listing.folder(), _ -> new RoaringBitmap());
+      listing.rows().forEach((int row) -> records.add(table.getRecord(row)));
+    }
+    return result;
+  }
+
+  /** Returns the entries whose histories may be outdated: all, without {@code oldRecords}. */
+  private IdSet listCandidates(
+      RecordTable table,
+      SourceComparison comparison,
+      @Nullable Map<String, RoaringBitmap> oldRecords,
+      Map<String, RoaringBitmap> newRecords) {
+    if (oldRecords == null) {
+      return comparison.listAllEntries(store.catalog.index);
+    }
+    RoaringBitmap records = comparison.findChangedRecords();
+    Map<String, RoaringBitmap> differences = new HashMap<>(oldRecords);
+    newRecords.forEach((folder, each) ->
+        differences.merge(folder, each, (old, _) -> RoaringBitmap.xor(old, each)));
+    differences.values().forEach(records::or);
+    IdSet candidates = new IdSet();
+    records.forEach((int record) -> candidates.addId(table.getRecordId(record)));
+    return candidates;
+  }
+
+  private void compareFile(
+      ReplicaSnapshot snapshot, SourceComparison comparison, Id file, boolean wasSkipped) {
+    FileHistory stored = store.catalog.index.findHistory(file);
+    if (stored != null
+        && RevisionState.of(stored, snapshot, comparison.changes, context.replica().getDeviceId())
+            == RevisionState.PENDING) {
+      pendingFiles.addId(file);
+      comparedBatch.add(stored);
+      return;
+    }
     FileHistory history =
-        batch.containsKey(file) ? batch.get(file) : store.catalog.index.findHistory(file);
-    history = history != null ? history : FileHistory.createEmpty(file, isDirectory);
-    if (!snapshot.covers(history.revision())) {
-      return; // The drive was at a host that knew more. That revision will arrive as a change.
-    }
-    SourceFiles.Position current = files.locateRow(listing, row);
-    Id version = isDirectory ? Id.NONE : winner.contentVersion();
-    Span open = history.findOpenSpan(listing.folder());
-    if (open == null || !open.path().equals(current.path()) || !open.version().equals(version)) {
-      Retention.Time now = getTime();
-      long sinceMillis = current.sinceMillis();
-      if (open != null) {
-        if (!open.version().equals(version)) {
-          recordLoss(history, now);
-        }
-        sinceMillis = Math.max(sinceMillis, open.fromMillis());
-        history = closeSpan(history, open, state, sinceMillis, now);
-      } else if (changes != null
-          && !changes.contains(winner.id())
-          && listing.topRows().contains(row)) {
-        sinceMillis = Math.max(sinceMillis, context.clock().millis()); // It has entered a folder.
-      }
-      for (Span span : history.spans()) {
-        if (span.folder().equals(listing.folder())) {
-          sinceMillis = Math.max(sinceMillis, span.toMillis());
-        }
-      }
-      history =
-          history
-              .withOrigin(view.getRowAccess().findVolume(row), winner.id())
-              .addSpan(Span.open(listing.folder(), current.path(), version, sinceMillis));
-    }
-    batch.put(file, history);
-  }
-
-  /**
-   * Closes {@code span} at {@code endMillis}. If the file had other content before that, which the
-   * backup never saw, the rest of the interval becomes a span of an unknown version.
-   */
-  private static FileHistory closeSpan(
-      FileHistory history,
-      Span span,
-      @Nullable RecordState state,
-      long endMillis,
-      Retention.Time now) {
-    long changeMillis = endMillis;
-    boolean isFound = state == null || history.isDirectory();
-    for (Revision revision :
-        isFound || state == null ? List.<Revision>of() : state.streamRevisions().toList()) {
-      isFound = !revision.body().deleted() && revision.contentVersion().equals(span.version());
-      if (isFound || revision.body().isCompactTombstone()) {
-        isFound = true;
-        break;
-      }
-      changeMillis = Math.min(changeMillis, revision.timestamp());
-    }
-    if (!isFound) {
-      Copy copy = history.findCopy(span.version());
-      changeMillis = Math.min(changeMillis, copy == null ? span.fromMillis() : copy.copiedMillis());
-    }
-    changeMillis = Math.max(changeMillis, span.fromMillis());
-    FileHistory closed = history.closeSpan(span.folder(), changeMillis, now);
-    return changeMillis >= endMillis
-        ? closed
-        : closed.addSpan(
-            Span.open(span.folder(), span.path(), Id.NONE, changeMillis).close(endMillis, now));
-  }
-
-  private void closeUnlistedSpans(
-      ReplicaSnapshot snapshot,
-      Id file,
-      @Nullable FileHistory stored,
-      Map<String, RoaringBitmap> records) {
-    FileHistory before = batch.getOrDefault(file, stored);
-    if (before == null || !snapshot.covers(before.revision())) {
+        comparison.deriveHistory(file, stored, wasSkipped ? skippedMillis : Long.MAX_VALUE);
+    if (history.spans().isEmpty() && stored == null) {
       return;
     }
-    int record = snapshot.getTable().findRecord(file);
-    List<Span> unlisted =
-        before
-            .streamOpenSpans()
-            .filter(span ->
-                record == NONE
-                    || !records.getOrDefault(span.folder(), new RoaringBitmap()).contains(record))
-            .toList();
-    if (unlisted.isEmpty()) {
-      return;
+    comparedBatch.add(history);
+    if (!history.equals(stored)) {
+      changedBatch.add(history);
     }
-    Retention.Time now = getTime();
-    if (unlisted.size() == before.streamOpenSpans().count()) {
-      recordLoss(before, now);
+    if (stored != null && stored.streamOpenSpans().anyMatch(span -> hasLost(history, span))) {
+      recordLoss(stored, getTime());
     }
-    RecordState state = snapshot.findState(RecordKey.ofEntity(file));
-    Revision last = state == null ? null : SourceFiles.findFirstEqualRevision(state);
-    FileHistory history = before;
-    for (Span span : unlisted) {
-      // Nothing records when a file has left a virtual folder, or its directory has left the
-      // source.
-      boolean isOwnChange = last != null && last.timestamp() > span.fromMillis();
-      history =
-          closeSpan(
-              history,
-              span,
-              state,
-              last != null && isOwnChange ? last.timestamp() : context.clock().millis(),
-              now);
-    }
-    batch.put(file, history);
+  }
+
+  private static boolean hasLost(FileHistory history, Span formerSpan) {
+    return history.streamOpenSpans().noneMatch(span -> span.version().equals(formerSpan.version()));
   }
 
   private void recordLoss(FileHistory history, Retention.Time now) {
@@ -265,25 +205,33 @@ final class Planner {
         context.clock().millis(), context.replica().getSnapshot().getHousehold());
   }
 
-  private void saveFullBatch(BooleanSupplier isCancelled) {
-    if (batch.size() >= BATCH_SIZE) {
+  /**
+   * The position is saved with the last histories of its plan. A plan that changes none leaves the
+   * disk asleep, and only the index has its position.
+   */
+  private void saveLastBatch(PlanPosition position) {
+    CatalogState state = store.catalog.state;
+    PlanPosition previous = state.position;
+    state.position = position;
+    try {
+      if (changedBatch.isEmpty() && (isPositionUnsaved || previous == null)) {
+        store.catalog.saveHistories(List.of());
+      } else if (changedBatch.isEmpty()) {
+        store.catalog.saveStateInIndex();
+      }
       saveBatch();
-    }
-    if (isCancelled.getAsBoolean()) {
-      throw new CancellationException();
+      isPositionUnsaved = false;
+    } catch (RuntimeException e) {
+      state.position = previous;
+      throw e;
     }
   }
 
   private void saveBatch() {
-    List<FileHistory> changed =
-        batch.values().stream()
-            .filter(history -> {
-              FileHistory stored = store.catalog.index.findHistory(history.file());
-              return stored == null || !stored.spans().equals(history.spans());
-            })
-            .toList();
-    var _ = store.saveHistories(changed, Map.of(), _ -> {});
-    onCompared.accept(batch.values());
-    batch.clear();
+    isPositionUnsaved |= !changedBatch.isEmpty();
+    var _ = store.saveHistories(changedBatch, Map.of(), _ -> {});
+    onCompared.accept(comparedBatch);
+    changedBatch.clear();
+    comparedBatch.clear();
   }
 }

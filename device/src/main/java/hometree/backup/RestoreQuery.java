@@ -2,100 +2,102 @@ package hometree.backup;
 
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
+import hometree.codec.MalformedDataException;
 import hometree.model.Id;
-import hometree.tree.column.Names;
-import hometree.tree.name.TreePaths;
-import java.util.ArrayList;
+import hometree.model.VersionVector;
 import java.util.List;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Asks the host of a backup for the entries at or below {@code path} at {@code millis}.
- *
- * @param path relative to the source, or empty; it matches in any letter case and Unicode form
- * @param millis {@link Long#MAX_VALUE} for the present
- * @param position the last file of the previous page, or {@link Id#NONE}
- */
-record RestoreQuery(String backupId, String path, long millis, Id position) {
+/** A question to the host of a backup. {@code millis} is {@link Long#MAX_VALUE} for the present. */
+sealed interface RestoreQuery {
+  /** Asks for the {@link Coverage} of a time, once the host has the changes of {@code vector}. */
+  record Prepare(String backupId, long millis, VersionVector vector) implements RestoreQuery {}
+
+  /**
+   * Asks for a {@link Result} with the entries at or below {@code path}.
+   *
+   * @param path relative to the source, or empty; it matches in any letter case and Unicode form
+   * @param position the last file of the previous page, or {@link Id#NONE}
+   */
+  record ListEntries(String backupId, String path, long millis, Id position)
+      implements RestoreQuery {}
+
+  /** Asks for a {@link Result} with {@code files}, each with its best copy on {@code volume}. */
+  record FindCopies(Id volume, long millis, List<RestoredFile> files) implements RestoreQuery {}
+
+  /** {@code warning} says why the entries of the time may be others than listed, or is empty. */
+  record Coverage(long completeSinceMillis, String warning) {
+    byte[] encode() {
+      return new ByteWriter()
+          .writeSignedVarint(completeSinceMillis)
+          .writeString(warning)
+          .toByteArray();
+    }
+
+    static Coverage decode(byte[] bytes) {
+      ByteReader reader = new ByteReader(bytes);
+      return new Coverage(reader.readSignedVarint(), reader.readString());
+    }
+  }
+
   /**
    * A page may be empty although {@code nextPosition} is not {@link Id#NONE}.
    *
-   * @param isIncomplete whether the time precedes {@link CatalogState#completeSinceMillis}
+   * @param warning as in {@link Coverage}
    */
-  record Result(List<RestoredFile> files, Id nextPosition, boolean isIncomplete) {
+  record Result(List<RestoredFile> files, Id nextPosition, String warning) {
     byte[] encode() {
       return new ByteWriter()
           .writeList(files, RestoredFile::encode)
           .writeId(nextPosition)
-          .writeBoolean(isIncomplete)
+          .writeString(warning)
           .toByteArray();
     }
 
     static Result decode(byte[] bytes) {
       ByteReader reader = new ByteReader(bytes);
       return new Result(
-          reader.readList(RestoredFile::decode), reader.readId(), reader.readBoolean());
+          reader.readList(RestoredFile::decode), reader.readId(), reader.readString());
     }
   }
 
   /** With paths of 4 KB, a page stays within the limit of a response. */
-  private static final int MAX_PAGE_FILES = 500;
+  int MAX_PAGE_FILES = 500;
 
-  private static final int MAX_SCANNED_FILES = 100_000;
+  int MAX_SCANNED_FILES = 100_000;
 
-  /** Returns the next entries of {@code catalog} whose histories {@code isVisible} accepts. */
-  Result readPage(Catalog catalog, Predicate<FileHistory> isVisible) {
-    CatalogIndex index = catalog.index;
-    List<String> prefix = TreePaths.splitPath(path).stream().map(Names::foldText).toList();
-    List<RestoredFile> files = new ArrayList<>();
-    int scannedCount = 0;
-    for (List<FileHistory> page = index.listAfter(position);
-        !page.isEmpty();
-        page = index.listAfter(page.getLast().file())) {
-      for (FileHistory history : page) {
-        for (Span span : history.spans()) {
-          String rest =
-              span.contains(millis)
-                  ? removePrefix(span.path(), prefix, history.isDirectory())
-                  : null;
-          if (rest != null && isVisible.test(history)) {
-            files.add(RestoredFile.describeSpan(history, span, rest));
-          }
-        }
-        if (files.size() >= MAX_PAGE_FILES || ++scannedCount == MAX_SCANNED_FILES) {
-          return new Result(files, history.file(), millis < catalog.state.completeSinceMillis);
-        }
-      }
-    }
-    return new Result(files, Id.NONE, millis < catalog.state.completeSinceMillis);
-  }
-
-  /** Returns the part of {@code spanPath} below {@code prefix}; the name if it is that file. */
-  private static @Nullable String removePrefix(
-      String spanPath, List<String> prefix, boolean isDirectory) {
-    List<String> names = List.of(spanPath.split("/", -1));
-    if (names.size() < prefix.size()
-        || !names.subList(0, prefix.size()).stream().map(Names::foldText).toList().equals(prefix)) {
-      return null;
-    }
-    return names.size() == prefix.size() && !isDirectory
-        ? names.getLast()
-        : String.join("/", names.subList(prefix.size(), names.size()));
-  }
-
-  byte[] encode() {
-    return new ByteWriter()
-        .writeString(backupId)
-        .writeString(path)
-        .writeSignedVarint(millis)
-        .writeId(position)
+  default byte[] encode() {
+    ByteWriter writer = new ByteWriter();
+    return (switch (this) {
+          case Prepare(String backupId, long millis, VersionVector vector) ->
+              writer.writeByte(0).writeString(backupId).writeLong(millis).writeVector(vector);
+          case ListEntries(String backupId, String path, long millis, Id position) ->
+              writer
+                  .writeByte(1)
+                  .writeString(backupId)
+                  .writeString(path)
+                  .writeLong(millis)
+                  .writeId(position);
+          case FindCopies(Id volume, long millis, List<RestoredFile> files) ->
+              writer
+                  .writeByte(2)
+                  .writeId(volume)
+                  .writeLong(millis)
+                  .writeList(files, RestoredFile::encode);
+        })
         .toByteArray();
   }
 
   static RestoreQuery decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    return new RestoreQuery(
-        reader.readString(), reader.readString(), reader.readSignedVarint(), reader.readId());
+    int type = reader.readByte();
+    return switch (type) {
+      case 0 -> new Prepare(reader.readString(), reader.readLong(), reader.readVector());
+      case 1 ->
+          new ListEntries(
+              reader.readString(), reader.readString(), reader.readLong(), reader.readId());
+      case 2 ->
+          new FindCopies(reader.readId(), reader.readLong(), reader.readList(RestoredFile::decode));
+      default -> throw new MalformedDataException("unknown type of backup query " + type);
+    };
   }
 }

@@ -1,9 +1,12 @@
 package hometree.backup;
 
-import hometree.index.ChangeFeed;
+import static hometree.index.RecordTable.NONE;
+
 import hometree.index.RecordTable;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
@@ -11,14 +14,22 @@ import hometree.tree.Entry;
 import hometree.tree.RowAccess;
 import hometree.tree.TreeView;
 import hometree.tree.column.Names;
+import hometree.tree.listing.Location;
+import hometree.tree.listing.Navigator;
 import hometree.tree.name.TreePaths;
+import hometree.tree.rule.Rule;
+import hometree.tree.structure.FolderTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -32,46 +43,104 @@ final class SourceFiles {
    * volume in it.
    *
    * @param folder the path of that listing, with a final slash, or empty
+   * @param node the virtual folder that it is, or of which it is a group
    * @param topRows the rows that it lists itself
    * @param rows the files and empty directories
-   * @param movedRows those of {@code rows} below a directory that was moved or renamed
    */
   record Listing(
-      String folder, RoaringBitmap topRows, RoaringBitmap rows, RoaringBitmap movedRows) {}
-
-  /** The path of an entry, and when its owner first saw it there with this content. */
-  record Position(String path, long sinceMillis) {}
+      String folder, FolderTree.@Nullable Node node, RoaringBitmap topRows, RoaringBitmap rows) {
+    @Nullable Rule findRule() {
+      return node == null ? null : node.getDefinition().rule();
+    }
+  }
 
   final List<Listing> listings = new ArrayList<>();
+
+  /** The listings of the source's own directory or volumes, and of its virtual folders. */
+  final Map<Id, Listing> listingsById = new HashMap<>();
+
   private final TreeView view;
   private final RecordTable table;
-  private final @Nullable ChangeFeed changes;
+  private final List<Predicate<String>> fieldTests = new ArrayList<>();
 
   /**
    * Collects the entries of {@code source}, which must have its path.
    *
-   * @param changes what {@link Listing#movedRows} refers to; null leaves those empty
    * @throws HometreeException if a rule of the source depends on the backup itself
    */
-  SourceFiles(TreeView view, Entry source, @Nullable ChangeFeed changes) {
-    this.view = view;
-    this.table = view.getSnapshot().getTable();
-    this.changes = changes;
-    addListings(Objects.requireNonNull(source.path()), "");
+  SourceFiles(TreeView view, Entry source) {
+    this(view);
+    if (source.isDirectory()) {
+      addListings(Objects.requireNonNull(source.path()), "");
+    } else {
+      int row = view.getSnapshot().findRow(table.findRecord(source.recordId()));
+      addListing(
+          new Listing("", null, RoaringBitmap.bitmapOf(row), new RoaringBitmap()), _ -> false);
+    }
   }
 
-  /** Returns the position of {@code row}, one of the {@link Listing#rows} of {@code listing}. */
-  Position locateRow(Listing listing, int row) {
-    Deque<String> names = new ArrayDeque<>();
-    long sinceMillis = Long.MIN_VALUE;
-    for (int ancestor = row; ; ancestor = view.getRowAccess().findContainerRow(ancestor)) {
-      RecordState state = table.readState(ancestor);
-      names.addFirst(Names.decodeName(state.winner().body().data()));
-      sinceMillis = Math.max(sinceMillis, findFirstEqualRevision(state).timestamp());
-      if (listing.topRows().contains(ancestor)) {
-        return new Position(listing.folder() + String.join("/", names), sinceMillis);
+  private SourceFiles(TreeView view) {
+    this.view = view;
+    this.table = view.getSnapshot().getTable();
+  }
+
+  /** Collects the entries of the directory or volume {@code id}, which need not be in the tree. */
+  static SourceFiles ofContainer(TreeView view, Id id) {
+    SourceFiles files = new SourceFiles(view);
+    Listing listing = new Listing("", null, new RoaringBitmap(), new RoaringBitmap());
+    view.getSnapshot().forEachChild(files.table.findRecord(id), listing.topRows()::add);
+    files.addListing(listing, _ -> false);
+    files.listingsById.put(id, listing);
+    return files;
+  }
+
+  /** Returns whether the source has a virtual folder. */
+  boolean isVirtual() {
+    return !fieldTests.isEmpty();
+  }
+
+  /** Returns whether the property {@code field}, unless it is a link, can change the entries. */
+  boolean dependsOnField(String field) {
+    return fieldTests.stream().anyMatch(test -> test.test(field));
+  }
+
+  /** Returns the placements of {@code row} by {@link Listing#folder}. */
+  Map<String, Placement> findPlacements(int row) {
+    Map<String, Placement> placements = new HashMap<>();
+    for (Listing listing : listings) {
+      if (listing.rows().contains(row)) {
+        placements.put(listing.folder(), locateRow(listing, row));
       }
     }
+    return placements;
+  }
+
+  /** Returns the placement of {@code row}, one of the {@link Listing#rows} of {@code listing}. */
+  Placement locateRow(Listing listing, int row) {
+    Deque<String> names = new ArrayDeque<>();
+    Revision winner = table.readWinner(row);
+    names.add(Names.decodeName(winner.body().data()));
+    for (int ancestor = row; !listing.topRows().contains(ancestor); ) {
+      ancestor = view.getRowAccess().findContainerRow(ancestor);
+      names.addFirst(Names.decodeName(table.readWinner(ancestor).body().data()));
+    }
+    return new Placement(
+        listing.folder() + String.join("/", names),
+        winner.body().parent(),
+        winner.body().type() == RecordType.FILE ? winner.contentVersion() : Id.NONE);
+  }
+
+  /** Returns when the owner first saw {@code row} at its path in {@code listing}, as it is. */
+  long findSinceMillis(Listing listing, int row) {
+    long sinceMillis = findFirstEqualRevision(table.readState(row)).timestamp();
+    for (int ancestor = row; !listing.topRows().contains(ancestor); ) {
+      ancestor = view.getRowAccess().findContainerRow(ancestor);
+      Revision first = findFirstEqualRevision(table.readState(ancestor));
+      if (!RecordHistory.isCreation(first)) {
+        sinceMillis = Math.max(sinceMillis, first.timestamp());
+      }
+    }
+    return sinceMillis;
   }
 
   /** Returns the oldest of the latest revisions that have the winner's position and content. */
@@ -86,7 +155,7 @@ final class SourceFiles {
     return first;
   }
 
-  static boolean isEqualInTree(Revision revision, Revision other) {
+  private static boolean isEqualInTree(Revision revision, Revision other) {
     return revision.body().deleted() == other.body().deleted()
         && revision.body().parent().equals(other.body().parent())
         && Arrays.equals(revision.body().data(), other.body().data())
@@ -102,32 +171,49 @@ final class SourceFiles {
           "the rule of %s uses copies:, so each file would leave it once it is backed up; back up a folder without that term"
               .formatted(treePath));
     }
+    Navigator navigator = new Navigator(access.getState(), false);
+    Location location = navigator.resolvePath(treePath);
+    FolderTree.Node node =
+        switch (location) {
+          case Location.OfFolder each -> each.node();
+          case Location.OfGroup group -> group.folder();
+          default -> null;
+        };
     RowAccess.Children children = access.getChildren(treePath);
-    Listing listing =
-        new Listing(folder, children.rows(), new RoaringBitmap(), new RoaringBitmap());
-    listings.add(listing);
-    children
-        .rows()
-        .forEach((int row) -> {
-          if (table.getType(row) == RecordType.DIRECTORY) {
-            addDirectory(listing, row, children.omitsHidden().test(row));
-          } else if (table.getType(row) == RecordType.FILE) {
-            listing.rows().add(row);
-          }
-        });
+    Listing listing = new Listing(folder, node, children.rows(), new RoaringBitmap());
+    addListing(listing, children.omitsHidden());
+    int container = navigator.getContainer(location);
+    if (container != NONE) {
+      listingsById.put(table.getRecordId(container), listing);
+    } else if (node != null && (location instanceof Location.OfFolder || folder.isEmpty())) {
+      node.records.forEach(record -> listingsById.put(record.id(), listing));
+      Rule rule = listing.findRule();
+      fieldTests.add(rule == null ? Fields.HIDDEN::equals : rule.createFieldTest());
+    }
+    listingsById.remove(Id.NONE); // The root folder, and the container of lost entries.
     for (Entry subfolder : children.subfolders()) {
       addListings(TreePaths.joinPath(treePath, subfolder.name()), folder + subfolder.name() + "/");
     }
   }
 
-  private void addDirectory(Listing listing, int topRow, boolean omitsHidden) {
+  private void addListing(Listing listing, IntPredicate omitsHidden) {
+    listings.add(listing);
+    for (int row : listing.topRows()) {
+      if (table.getType(row) == RecordType.DIRECTORY) {
+        addDescendants(row, omitsHidden.test(row), listing.rows());
+      } else if (table.getType(row) == RecordType.FILE) {
+        listing.rows().add(row);
+      }
+    }
+  }
+
+  /** Adds the files and empty directories at and below the directory {@code topRow}. */
+  void addDescendants(int topRow, boolean omitsHidden, RoaringBitmap rows) {
     RowAccess access = view.getRowAccess();
-    RoaringBitmap movedDirectories = new RoaringBitmap();
     IntArrayList pending = IntArrayList.of(topRow);
     IntArrayList children = new IntArrayList();
     while (!pending.isEmpty()) {
       int directory = pending.popInt();
-      boolean isMoved = movedDirectories.contains(directory) || wasMoved(directory);
       children.clear();
       access.forEachChildRow(
           directory,
@@ -138,31 +224,15 @@ final class SourceFiles {
             }
           });
       if (children.isEmpty()) {
-        addRow(listing, directory, isMoved);
+        rows.add(directory);
       }
       children.forEach(child -> {
         if (table.getType(child) == RecordType.FILE) {
-          addRow(listing, child, isMoved);
+          rows.add(child);
         } else {
           pending.add(child);
-          if (isMoved) {
-            movedDirectories.add(child);
-          }
         }
       });
     }
-  }
-
-  private static void addRow(Listing listing, int row, boolean isMoved) {
-    listing.rows().add(row);
-    if (isMoved) {
-      listing.movedRows().add(row);
-    }
-  }
-
-  private boolean wasMoved(int directory) {
-    return changes != null
-        && changes.contains(table.getRevisionId(directory))
-        && changes.contains(findFirstEqualRevision(table.readState(directory)).id());
   }
 }

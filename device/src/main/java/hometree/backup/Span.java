@@ -6,21 +6,34 @@ import hometree.model.Id;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An interval in which a file had one path and one content version, by its owner's clock.
+ * An interval in which a file had one {@link Placement}, by its owner's clock.
  *
  * @param folder the {@link SourceFiles.Listing#folder}; a file can be in several at once
- * @param version {@link Id#NONE} if it is unknown, and for a directory
+ * @param isUncertain whether the file may have had another placement, or none, for a part of it
  * @param ending when the host learned of the end, or null while the span is open
  */
 record Span(
     String folder,
-    String path,
-    Id version,
+    Placement placement,
+    boolean isUncertain,
     long fromMillis,
     long toMillis,
     Retention.@Nullable Time ending) {
-  static Span open(String folder, String path, Id version, long fromMillis) {
-    return new Span(folder, path, version, fromMillis, Long.MAX_VALUE, null);
+  // Format 1 has only the first flag.
+  private static final int IS_CLOSED = 1;
+  private static final int IS_UNCERTAIN = 2;
+  private static final int HAS_PARENT = 4;
+
+  static Span open(String folder, Placement placement, long fromMillis) {
+    return new Span(folder, placement, false, fromMillis, Long.MAX_VALUE, null);
+  }
+
+  String path() {
+    return placement.path();
+  }
+
+  Id version() {
+    return placement.version();
   }
 
   boolean isOpen() {
@@ -28,7 +41,20 @@ record Span(
   }
 
   Span close(long endMillis, Retention.Time now) {
-    return new Span(folder, path, version, fromMillis, Math.max(fromMillis, endMillis), now);
+    return new Span(
+        folder, placement, isUncertain, fromMillis, Math.max(fromMillis, endMillis), now);
+  }
+
+  Span markUncertain() {
+    return new Span(folder, placement, true, fromMillis, toMillis, ending);
+  }
+
+  Span withPlacement(Placement newPlacement) {
+    return new Span(folder, newPlacement, isUncertain, fromMillis, toMillis, ending);
+  }
+
+  Span withStart(long startMillis) {
+    return new Span(folder, placement, isUncertain, startMillis, toMillis, ending);
   }
 
   /** {@link Long#MAX_VALUE} selects the open spans. */
@@ -36,9 +62,23 @@ record Span(
     return fromMillis <= millis && (millis < toMillis || isOpen());
   }
 
+  /** Returns the time of the last change that this span records. */
+  long getLastChangeMillis() {
+    return isOpen() ? fromMillis : toMillis;
+  }
+
   static void encode(ByteWriter writer, Span span) {
-    writer.writeString(span.folder).writeString(span.path).writeId(span.version);
-    writer.writeSignedVarint(span.fromMillis).writeBoolean(span.ending != null);
+    Id parent = span.placement.parent();
+    writer.writeString(span.folder).writeString(span.path()).writeId(span.version());
+    writer
+        .writeSignedVarint(span.fromMillis)
+        .writeByte(
+            (span.isOpen() ? 0 : IS_CLOSED)
+                | (span.isUncertain ? IS_UNCERTAIN : 0)
+                | (parent.isNone() ? 0 : HAS_PARENT));
+    if (!parent.isNone()) {
+      writer.writeId(parent);
+    }
     if (span.ending != null) {
       writer
           .writeSignedVarint(span.toMillis)
@@ -48,12 +88,18 @@ record Span(
   }
 
   static Span decode(ByteReader reader) {
-    Span span =
-        open(reader.readString(), reader.readString(), reader.readId(), reader.readSignedVarint());
-    return reader.readBoolean()
-        ? span.close(
+    String folder = reader.readString();
+    String path = reader.readString();
+    Id version = reader.readId();
+    long fromMillis = reader.readSignedVarint();
+    int flags = reader.readByte();
+    Id parent = (flags & HAS_PARENT) == 0 ? Id.NONE : reader.readId();
+    Span span = open(folder, new Placement(path, parent, version), fromMillis);
+    span = (flags & IS_UNCERTAIN) == 0 ? span : span.markUncertain();
+    return (flags & IS_CLOSED) == 0
+        ? span
+        : span.close(
             reader.readSignedVarint(),
-            new Retention.Time(reader.readSignedVarint(), reader.readVarint()))
-        : span;
+            new Retention.Time(reader.readSignedVarint(), reader.readVarint()));
   }
 }

@@ -30,10 +30,10 @@ class RetentionTest {
       retention.getTime(toMillis(TODAY), createHousehold(TODAY, 2));
   private final FileHistory original =
       FileHistory.createEmpty(OLD, false)
-          .addSpan(Span.open("", "a", OLD, 1))
+          .replaceSpans("", 1, List.of(createSpan("", "a", OLD, 1)), start)
           .putCopy(createCopy(OLD));
   private final FileHistory replaced =
-      original.closeSpan("", 2, start).addSpan(Span.open("", "a", NEW, 2));
+      original.replaceSpans("", 2, List.of(createSpan("", "a", NEW, 2)), start);
 
   @BeforeEach
   void setRetention() {
@@ -99,7 +99,7 @@ class RetentionTest {
       String path = new String(codePoints, 0, codePoints.length);
       FileHistory history =
           replaced
-              .addSpan(Span.open("x/", path, NEW, random.nextLong()))
+              .replaceSpans("x/", 0, List.of(createSpan("x/", path, NEW, random.nextLong())), start)
               .closeSpan("x/", random.nextLong(), start);
       ByteWriter writer = new ByteWriter();
       FileHistory.encode(writer, history);
@@ -122,6 +122,10 @@ class RetentionTest {
     return history.expireSpans(span -> retention.isExpired(span, now, household)).copies().stream()
         .map(Copy::version)
         .toList();
+  }
+
+  private static Span createSpan(String folder, String path, Id version, long fromMillis) {
+    return Span.open(folder, new Placement(path, OLD, version), fromMillis);
   }
 
   private static Copy createCopy(Id version) {

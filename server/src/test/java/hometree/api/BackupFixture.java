@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -85,29 +87,40 @@ abstract class BackupFixture {
 
   /** Returns the content of each restored file, after its state unless that is exact. */
   static Map<String, String> restoreFiles(TestDevice device, String path, @Nullable Instant time) {
-    JsonNode page =
-        sendRequest(
-                device,
-                "GET",
-                "/files?path=" + encodeValue(path) + (time == null ? "" : "&before=" + time))
-            .requireJson();
     Map<String, String> contents = new TreeMap<>();
-    for (JsonNode entry : page.path("entries")) {
-      String state = entry.path("state").asText();
-      String query =
-          "/content?volume=%s&id=%s&version=%s&size=%s"
-              .formatted(
-                  page.path("volume").asText(),
-                  entry.path("id").asText(),
-                  entry.path("version").asText(),
-                  entry.path("size").asText());
-      contents.merge(
-          entry.path("path").asText(),
-          (state.equals("exact") ? "" : state + " ")
-              + (entry.has("version") ? sendRequest(device, "GET", query).getText() : ""),
-          (first, second) -> Stream.of(first, second).sorted().collect(Collectors.joining("|")));
+    for (JsonNode page : listRestorePages(device, path, time)) {
+      for (JsonNode entry : page.path("entries")) {
+        String state = entry.path("state").asText();
+        contents.merge(
+            entry.path("path").asText(),
+            (state.equals("exact") ? "" : state + " ") + readCopy(device, page, entry),
+            (first, second) -> Stream.of(first, second).sorted().collect(Collectors.joining("|")));
+      }
     }
     return contents;
+  }
+
+  static List<JsonNode> listRestorePages(TestDevice device, String path, @Nullable Instant time) {
+    String query = "/files?path=" + encodeValue(path) + (time == null ? "" : "&before=" + time);
+    List<JsonNode> pages =
+        new ArrayList<>(List.of(sendRequest(device, "GET", query).requireJson()));
+    while (pages.getLast().hasNonNull("next_cursor")) {
+      String cursor = pages.getLast().path("next_cursor").asText();
+      pages.add(sendRequest(device, "GET", query + "&cursor=" + cursor).requireJson());
+    }
+    return pages;
+  }
+
+  /** Returns the content of {@code entry} of {@code page}, or the empty string without a copy. */
+  static String readCopy(TestDevice device, JsonNode page, JsonNode entry) {
+    String query =
+        "/content?volume=%s&id=%s&version=%s&size=%s"
+            .formatted(
+                page.path("volume").asText(),
+                entry.path("id").asText(),
+                entry.path("version").asText(),
+                entry.path("size").asText());
+    return entry.has("version") ? sendRequest(device, "GET", query).getText() : "";
   }
 
   /** Returns a time after every earlier revision and before every later one. */

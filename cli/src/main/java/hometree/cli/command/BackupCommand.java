@@ -135,10 +135,22 @@ final class BackupCommand {
       }
     }
     printBackups(response);
-    if (!incomplete.isEmpty()) {
+    List<JsonNode> backups = response.path("backups").valueStream().toList();
+    if (sumField(incomplete, "missing_count") > 0) {
       throw CommandException.ofProblem(
           "owner_unreachable",
           "some files have no current copy: remove the cause above, and they are copied by themselves");
+    }
+    if (!incomplete.isEmpty()) {
+      throw CommandException.ofProblem(
+          "owner_unreachable",
+          "a backup cannot follow its source: remove the cause above, or stop it with \"hometree backup remove PATH\"");
+    }
+    if (backups.stream().allMatch(backup -> backup.path("state").asText().equals("removed"))
+        && (backups.isEmpty() || sumField(backups, "missing_count") > 0)) {
+      throw CommandException.ofProblem(
+          "owner_unreachable",
+          "no backup is running, so nothing is copied: see \"hometree backup add\"");
     }
   }
 

@@ -3,7 +3,6 @@ package hometree.cli.command;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import hometree.backup.BackupService.RestorePage;
 import hometree.backup.RestoredFile;
 import hometree.cli.client.ApiRequest;
 import hometree.cli.output.CommandException;
@@ -29,6 +28,7 @@ import java.time.ZoneId;
 import java.time.format.DateTimeParseException;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -53,6 +53,7 @@ final class BackupRestore {
   private final AtomicLong byteCount = new AtomicLong();
   private final ObjectNode result = Json.createObject();
   private final ArrayNode lackingFiles = result.putArray("lacking");
+  private long lackingCount;
 
   BackupRestore(CommandContext context, Path outputDirectory) {
     this.context = context;
@@ -75,25 +76,26 @@ final class BackupRestore {
   /** Restores the entries that {@code request} lists, and returns the exit status. */
   int restoreFiles(ApiRequest request) throws IOException {
     long entryCount = 0;
-    boolean isIncomplete = false;
+    Set<String> warnings = new LinkedHashSet<>();
     try (ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
         ProgressBar progress = new ProgressBar(context.getTerminal())) {
       String cursor = null;
       do {
         JsonNode page = context.getClient().sendRequest(request.withParameter("cursor", cursor));
         restorePage(page, threads);
-        isIncomplete |= page.path("incomplete").asBoolean();
+        page.path("warnings").forEach(warning -> warnings.add(warning.asText()));
         entryCount += page.path("entries").size();
         progress.showProgress(0, 0, Formats.formatCount(fileCount.get(), "file") + " restored");
         cursor = page.path("next_cursor").textValue();
       } while (cursor != null);
     }
-    if (isIncomplete) {
-      context.getTerminal().printError(RestorePage.INCOMPLETE_MESSAGE);
-    } else if (entryCount == 0) {
+    warnings.forEach(context.getTerminal()::printError);
+    boolean isIncomplete = !warnings.isEmpty();
+    if (!isIncomplete && entryCount == 0) {
       throw new CommandException(
-          "the backup has nothing at that path and time: check the path, or try a later time");
+          "the backup has nothing at that path and time: check the path, and if it was deleted, give an earlier time with --before");
     }
+    warnings.forEach(result.putArray("warnings")::add);
     result
         .put("destination", outputDirectory.toString())
         .put("incomplete", isIncomplete)
@@ -106,10 +108,10 @@ final class BackupRestore {
                 Formats.formatCount(fileCount.get(), "file"),
                 Formats.formatSize(byteCount.get()),
                 outputDirectory,
-                lackingFiles.isEmpty()
+                lackingCount == 0
                     ? ""
-                    : "; not as they were: " + Formats.formatCount(lackingFiles.size(), "file")));
-    return lackingFiles.isEmpty() && !isIncomplete ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
+                    : "; not as they were: " + Formats.formatCount(lackingCount, "file")));
+    return lackingCount == 0 && !isIncomplete ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
   }
 
   private void restorePage(JsonNode page, Executor threads) throws IOException {
@@ -164,7 +166,10 @@ final class BackupRestore {
     }
     if (problem != null) {
       synchronized (lackingFiles) {
-        lackingFiles.addObject().put("path", path).put("problem", problem);
+        lackingCount++;
+        if (context.isJson()) {
+          lackingFiles.addObject().put("path", path).put("problem", problem);
+        }
         context.getTerminal().printError(path + ": " + problem);
       }
     }

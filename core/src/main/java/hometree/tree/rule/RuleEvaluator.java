@@ -89,6 +89,14 @@ public final class RuleEvaluator {
     return filterWord(getSingleRowFilter(), row / Long.SIZE, 1L << row) != 0;
   }
 
+  /**
+   * Returns whether the file {@code row}, which a later row may have replaced, matches by its own
+   * values and the present paths of its directories.
+   */
+  public boolean matchesFormerRow(int row) {
+    return getSingleRowFilter().filterWord(row / Long.SIZE * Long.SIZE, 1L << row) != 0;
+  }
+
   /** Returns whether {@code row} matches without relying on its {@code untrusted} annotations. */
   public boolean matchesRow(int row, UntrustedFields untrusted) {
     return filterWord(createSingleRowFilter(untrusted), row / Long.SIZE, 1L << row) != 0;

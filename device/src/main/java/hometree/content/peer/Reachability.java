@@ -102,6 +102,16 @@ public final class Reachability {
     return best == Availability.LOCAL ? Availability.CACHED : best;
   }
 
+  /** Returns whether the owner of {@code file} also hosts a current backup of it. */
+  boolean isBackedUpByOwner(ListedFile file) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    int row = snapshot.findRow(RecordKey.ofEntity(file.getKey().file()));
+    return row != RecordTable.NONE
+        && BackupCopies.findCurrentVolumes(snapshot, row).stream()
+            .map(id -> Objects.requireNonNull(snapshot.getHousehold().volumes().get(id)).host())
+            .anyMatch(file.volume().host()::equals);
+  }
+
   private boolean isSilentSinceRefusal(DeviceId host, HostState state) {
     Long sinceNanos = state.unansweredSinceNanos;
     if (sinceNanos == null) {

@@ -80,8 +80,12 @@ public final class RemoteFiles {
           return cached.get() != null;
         };
     Response response =
-        startSearch(file, deadline)
-            .findSource(request, firstPosition < key.size() ? readStart : NO_PREFETCH, isCached);
+        findNewest(
+            file,
+            request,
+            firstPosition < key.size() ? readStart : NO_PREFETCH,
+            deadline,
+            isCached);
     return response == null
         ? Objects.requireNonNull(cached.get())
         : openResponse(file, response, deadline, cache::acquireLease);
@@ -92,7 +96,7 @@ public final class RemoteFiles {
     long readEnd = ChunkRun.alignUp(Math.min(FIRST_READ_BYTES, file.getKey().size()));
     PeerRequest request =
         PeerRequest.ofOpenNewest(file.revision(), 0, readEnd, deadline.getBusyDeadline());
-    Response response = startSearch(file, deadline).findSource(request, 0, () -> false);
+    Response response = findNewest(file, request, 0, deadline, () -> false);
     return openResponse(file, Objects.requireNonNull(response), deadline, _ -> null);
   }
 
@@ -144,6 +148,26 @@ public final class RemoteFiles {
     return replacedVersions.findRefusal(version) != null;
   }
 
+  /** An owner whose disk is absent is asked again as a holder, if it hosts a backup of the file. */
+  private @Nullable Response findNewest(
+      ListedFile file,
+      PeerRequest request,
+      long position,
+      ReadDeadline deadline,
+      BooleanSupplier isCached) {
+    try {
+      return startSearch(file, deadline).findSource(request, position, isCached);
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.OWNER_UNREACHABLE
+          || !pool.isResponsive(file.volume().host())
+          || !reachability.isBackedUpByOwner(file)) {
+        throw e;
+      }
+      PeerRequest exact = PeerRequest.ofOpenExact(file.getKey(), deadline.getBusyDeadline());
+      return startSearch(file, deadline).findSource(exact, position, isCached);
+    }
+  }
+
   /** Opens the revision that the owner has named, or from a holder the listed one. */
   private OpenedFile openResponse(
       ListedFile listed,
@@ -154,7 +178,9 @@ public final class RemoteFiles {
     try {
       ByteReader result = new ByteReader(response.result());
       int permissions = Protocol.decodePermissions(result);
-      boolean isOwner = connection.getDevice().equals(listed.volume().host());
+      // From its backup the owner answers as a holder does, without a revision.
+      boolean isOwner =
+          connection.getDevice().equals(listed.volume().host()) && result.hasRemaining();
       Revision revision =
           isOwner ? Protocol.decodeRevision(listed.getKey().file(), result) : listed.revision();
       boolean mayHideWrites = isOwner && result.readByte() != 0;

@@ -13,6 +13,7 @@ import hometree.scan.ignore.ReservedNames;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Marks a volume in which hometree may write. The mark is both a replicated property and a file
@@ -53,6 +54,17 @@ public final class ManagedFlag {
           }
         });
     restoreFile(fileSystem);
+  }
+
+  /** Lets an empty disk replace that of a managed volume. No record makes another one writable. */
+  static void writeFileIfEmpty(VolumeFileSystem fileSystem) throws IOException {
+    AtomicBoolean hasEntry = new AtomicBoolean();
+    fileSystem.listDirectory(
+        VolumePath.ROOT,
+        (name, _) -> hasEntry.compareAndSet(false, !ReservedNames.isSystemEntry(name)));
+    if (!hasEntry.get() && !hasFile(fileSystem)) {
+      restoreFile(fileSystem);
+    }
   }
 
   static void restoreFile(VolumeFileSystem fileSystem) throws IOException {

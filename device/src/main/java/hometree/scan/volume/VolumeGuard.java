@@ -157,6 +157,13 @@ public final class VolumeGuard {
     requireRecovered();
     FileStatus root = readRoot();
     checkPools(getVolume(replica.getSnapshot()), root, true);
+    if (ManagedFlag.isManaged(replica.getSnapshot(), attachment.volume())) {
+      try {
+        ManagedFlag.writeFileIfEmpty(fileSystem);
+      } catch (IOException e) {
+        throw createReadFailure(e);
+      }
+    }
     gate.acceptDisk(root, readMarker());
     mounts.markRecognised(attachment.volume(), VolumePath.ROOT, root);
     isAcceptancePending = true;

@@ -74,14 +74,15 @@ public final class RestoreEndpoints implements Endpoints {
     exchange.sendJson(json -> {
       json.writeStringField("volume", page.volume().toString());
       json.writeStringField("next_cursor", page.nextCursor());
-      json.writeBooleanField("incomplete", page.isIncomplete());
+      json.writeBooleanField("incomplete", !page.warnings().isEmpty());
+      Json.writeStrings(json, "warnings", page.warnings());
       Json.writeObjects(json, "entries", page.files(), RestoreEndpoints::writeFile);
     });
   }
 
   private static void writeFile(JsonGenerator json, RestoredFile file) throws IOException {
     json.writeStringField("path", file.path());
-    json.writeStringField("state", file.state().name().toLowerCase(Locale.ROOT));
+    json.writeStringField("state", file.getState().name().toLowerCase(Locale.ROOT));
     json.writeStringField("id", file.key().file().toString());
     if (!file.key().version().isNone()) {
       json.writeStringField("version", file.key().version().toString());
@@ -147,9 +148,10 @@ public final class RestoreEndpoints implements Endpoints {
     archive.setLevel(Deflater.NO_COMPRESSION);
     Set<String> takenPaths = new HashSet<>(Set.of(Names.foldText(REPORT_NAME)));
     List<String> problems = new ArrayList<>();
-    if (pages.stream().anyMatch(BackupService.RestorePage::isIncomplete)) {
-      problems.add(BackupService.RestorePage.INCOMPLETE_MESSAGE + "\r\n");
-    }
+    pages.stream()
+        .flatMap(page -> page.warnings().stream())
+        .distinct()
+        .forEach(warning -> problems.add(warning + "\r\n"));
     for (BackupService.RestorePage page : pages) {
       for (RestoredFile file : page.files()) {
         String path = file.path().replace('\\', '_');
@@ -172,11 +174,11 @@ public final class RestoreEndpoints implements Endpoints {
   /** Returns why the entry is not as it was, or null. */
   private @Nullable String writeEntry(
       Id volume, RestoredFile file, String path, ZipOutputStream archive) throws IOException {
-    if (file.state() == RestoredFile.State.EMPTY_DIRECTORY) {
+    if (file.getState() == RestoredFile.State.EMPTY_DIRECTORY) {
       if (!path.isEmpty()) {
         archive.putNextEntry(new ZipEntry(path.endsWith("/") ? path : path + "/"));
       }
-    } else if (file.state() != RestoredFile.State.MISSING) {
+    } else if (file.getState() != RestoredFile.State.MISSING) {
       ContentHandle handle;
       try {
         handle = transfers.openCopy(volume, file.key(), "its copy");
@@ -190,7 +192,7 @@ public final class RestoreEndpoints implements Endpoints {
         handle.transferTo(0, file.key().size(), archive);
       }
     }
-    return file.state().describeProblem();
+    return file.getState().describeProblem();
   }
 
   private BackupService.RestorePage listFiles(Query query, @Nullable String cursor) {

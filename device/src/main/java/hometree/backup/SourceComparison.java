@@ -1,0 +1,365 @@
+package hometree.backup;
+
+import static hometree.index.RecordTable.NONE;
+
+import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.DeviceId;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.model.Volume;
+import hometree.tree.TreeView;
+import hometree.tree.column.Names;
+import hometree.tree.rule.Dependency;
+import hometree.tree.rule.Rule;
+import hometree.tree.rule.RuleEvaluator;
+import hometree.tree.structure.FolderRecord;
+import hometree.tree.structure.FolderTree;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Derives what the histories of a catalog must become for one view of the source, and writes
+ * nothing. A span is certain only if revisions prove it. Not thread-safe.
+ */
+final class SourceComparison {
+  final SourceFiles files;
+  final UnseenChanges changes;
+  private final TreeView view;
+  private final ReplicaSnapshot snapshot;
+  private final RecordTable table;
+  private final SourceHistory sourceHistory;
+  private final Retention.Time now;
+  private final Map<String, SourceFiles.Listing> listingsByFolder = new HashMap<>();
+  private final Map<Rule, RuleEvaluator> evaluators = new HashMap<>();
+
+  /** The volumes that can have an entry of the source. */
+  private final Set<Id> volumes = new HashSet<>();
+
+  private final Interval folderChanges;
+
+  /** When the source may have had files of which not even a name is known. */
+  private Interval gap = Interval.EMPTY;
+
+  private Id gapId = Id.NONE;
+
+  SourceComparison(TreeView view, SourceFiles files, UnseenChanges changes, Retention.Time now) {
+    this.view = view;
+    this.files = files;
+    this.changes = changes;
+    this.now = now;
+    snapshot = view.getSnapshot();
+    table = snapshot.getTable();
+    sourceHistory = new SourceHistory(snapshot, files, changes, now.wallMillis());
+    files.listings.forEach(listing -> listingsByFolder.put(listing.folder(), listing));
+    if (files.isVirtual()) {
+      volumes.addAll(snapshot.getHousehold().volumes().keySet());
+    } else {
+      for (Id id : files.listingsById.keySet()) {
+        int row = snapshot.findRow(table.findRecord(id));
+        volumes.add(table.getType(row).isDiskEntry() ? view.getRowAccess().findVolume(row) : id);
+      }
+    }
+    folderChanges = changes.timesByFolder.values().stream().reduce(Interval.EMPTY, Interval::join);
+    changes.timesByFolder.forEach(this::checkFolder);
+  }
+
+  /** Returns the records whose placements an unseen change may have affected. */
+  RoaringBitmap findChangedRecords() {
+    RoaringBitmap records = new RoaringBitmap();
+    RoaringBitmap descendantRows = new RoaringBitmap();
+    for (int record :
+        files.isVirtual()
+            ? RoaringBitmap.or(changes.entryRecords, changes.annotatedRecords)
+            : changes.entryRecords) {
+      int row = snapshot.findRow(record);
+      RecordType type = row == NONE ? null : table.getType(row);
+      if ((type == RecordType.FILE || type == RecordType.DIRECTORY)
+          && (table.isDeleted(row) || volumes.contains(view.getRowAccess().findVolume(row)))) {
+        records.add(record);
+        if (type == RecordType.DIRECTORY && sourceHistory.affectsDescendants(row)) {
+          files.addDescendants(row, false, descendantRows);
+        }
+      }
+    }
+    descendantRows.forEach((int row) -> records.add(table.getRecord(row)));
+    return records;
+  }
+
+  /** Returns the entries that are listed, have an unseen change, or are in {@code index}. */
+  IdSet listAllEntries(CatalogIndex index) {
+    RoaringBitmap records = findChangedRecords();
+    files.listings.forEach(
+        listing -> listing.rows().forEach((int row) -> records.add(table.getRecord(row))));
+    IdSet entries = new IdSet();
+    records.forEach((int record) -> entries.addId(table.getRecordId(record)));
+    index.forEachPage(page ->
+        page.stream().filter(each -> !each.isGap()).forEach(each -> entries.addId(each.file())));
+    return entries;
+  }
+
+  /**
+   * Returns the history of {@code file} in this view, which has no spans if it was never in the
+   * source.
+   *
+   * @param skippedMillis from when revisions count as unseen, or {@link Long#MAX_VALUE}
+   */
+  FileHistory deriveHistory(Id file, @Nullable FileHistory stored, long skippedMillis) {
+    int row = snapshot.findRow(table.findRecord(file));
+    FileHistory history =
+        stored != null
+            ? stored
+            : FileHistory.createEmpty(
+                file, row != NONE && table.getType(row) == RecordType.DIRECTORY);
+    if (row == NONE) {
+      for (Span span : history.streamOpenSpans().toList()) {
+        history = history.closeSpan(span.folder(), now.wallMillis(), now);
+      }
+      return history.withOrigin(history.volume(), Id.NONE);
+    }
+    Map<String, Placement> listed = files.findPlacements(row);
+    history = history.addParents(listed);
+    SourceHistory.Trace trace =
+        sourceHistory.traceEntry(
+            row, history.streamOpenSpans().map(span -> span.placement().parent()).toList());
+    Interval times = trace.getUnseenTimes();
+    for (long millis : trace.times.tailSet(skippedMillis)) {
+      times = times.extendTo(millis);
+    }
+    Set<String> folders = new TreeSet<>(listed.keySet());
+    for (Span span : history.spans()) {
+      if (span.isOpen() || span.toMillis() >= times.start()) {
+        folders.add(span.folder());
+      }
+    }
+    for (long millis : trace.times.tailSet(times.start())) {
+      Map<String, Placement> placements = trace.findPlacements(millis);
+      folders.addAll(placements == null ? Set.of() : placements.keySet());
+    }
+    List<Span> recordedSpans = history.spans();
+    for (String folder : folders) {
+      history =
+          deriveSpans(new SpanDeriver(history, folder, listed.get(folder), trace, now), row, times);
+    }
+    if (folders.isEmpty() && times.hasDuration() && !history.isDirectory()) {
+      history = deriveUnlistedSpans(history, row, trace, times);
+    }
+    history = equateRenamedVersions(history, trace.history.revisions());
+    return history.spans().equals(recordedSpans) && snapshot.covers(history.revision())
+        ? history
+        : history.withOrigin(findVolume(history, trace), table.getRevisionId(row));
+  }
+
+  /** Returns the {@link FileHistory#isGap} for the histories derived so far, or null. */
+  @Nullable FileHistory findGap(Id managedVolume) {
+    return gap.hasDuration() ? FileHistory.createGap(gapId, managedVolume, gap, now) : null;
+  }
+
+  private FileHistory deriveSpans(SpanDeriver deriver, int row, Interval times) {
+    SourceFiles.Listing listing = listingsByFolder.get(deriver.folder());
+    SourceHistory.Trace trace = deriver.trace();
+    boolean isOwnFolderChanged = listing == null || isFolderChanged(listing.node());
+    boolean isGrouped =
+        listing != null
+            && listing.node() != null
+            && !listing.node().getDefinition().levels().isEmpty();
+    if (!times.isEmpty()
+        && !isOwnFolderChanged
+        && !isGrouped
+        && deriver.isExplainedFrom(times.start())) {
+      return deriver.recordTraced(times.start());
+    }
+    boolean isTraced = deriver.findTraced(Long.MAX_VALUE) != null;
+    if (isTraced && deriver.listed() == null && deriver.isCurrent()) {
+      return deriver.history(); // It is hidden, listed in a group, or a directory with entries.
+    }
+    Rule rule = listing == null ? null : listing.findRule();
+    Interval causes =
+        rule != null
+                && !rule.dependsOn(Dependency.PATHS)
+                && !isTraced
+                && times.equals(trace.getUnseenTimes())
+                && deriver.findTraced(times.start() - 1) == null
+            ? trace.ownChanges.join(trace.annotations)
+            : times;
+    if (deriver.isCurrent()) {
+      return causes.hasDuration() ? deriver.recordUncertain(causes, null) : deriver.history();
+    }
+    long recordedMillis = deriver.history().findLastChangeMillis(deriver.folder());
+    if (!changes.hasPosition()) {
+      long sinceMillis =
+          listing != null && deriver.listed() != null
+              ? files.findSinceMillis(listing, row)
+              : SourceFiles.findFirstEqualRevision(table.readState(row)).timestamp();
+      return deriver.recordChange(
+          sinceMillis > recordedMillis ? sinceMillis : Math.max(recordedMillis, now.wallMillis()));
+    }
+    if (isOwnFolderChanged && files.isVirtual()) {
+      causes = causes.join(folderChanges);
+    }
+    // Whether a directory is empty depends on other records.
+    if (causes.isEmpty() || deriver.history().isDirectory()) {
+      Interval all =
+          deriver.history().isDirectory() && !changes.entryTimes.isEmpty()
+              ? changes.entryTimes
+              : changes.getTimes();
+      long endMillis = all.isEmpty() ? now.wallMillis() : Math.min(all.end(), now.wallMillis());
+      causes =
+          causes
+              .extendTo(Math.max(recordedMillis, Math.min(all.start(), endMillis)))
+              .extendTo(endMillis);
+    }
+    return deriver.recordUncertain(causes, null);
+  }
+
+  /**
+   * An owner cannot confirm the bytes of a renamed file that has no digest, and gives it a new
+   * content version. That has the same size and mtime.
+   */
+  private FileHistory equateRenamedVersions(FileHistory history, List<Revision> revisions) {
+    FileHistory result = history;
+    boolean wasMoved = false;
+    for (int index = 1; index < revisions.size(); index++) {
+      Revision earlier = revisions.get(index - 1);
+      Revision later = revisions.get(index);
+      boolean isAlike =
+          !later.body().deleted()
+              && later.body().size() == earlier.body().size()
+              && later.body().modifiedMillis() == earlier.body().modifiedMillis();
+      wasMoved = isAlike && (wasMoved || !SourceHistory.hasSamePosition(earlier, later));
+      if (wasMoved
+          && changes.isUnseen(later)
+          && !history.isDirectory()
+          && !earlier.contentVersion().equals(later.contentVersion())) {
+        result = result.equateVersion(earlier.contentVersion(), later.contentVersion());
+      }
+    }
+    return result;
+  }
+
+  /** Considers a file that was not listed before its changes, and is not after them. */
+  private FileHistory deriveUnlistedSpans(
+      FileHistory history, int row, SourceHistory.Trace trace, Interval times) {
+    Revision winner = trace.history.revisions().getLast();
+    if (trace.history.revisions().getFirst().body().isCompactTombstone()) {
+      if (history.spans().isEmpty()
+          && changes.mayBeNew(history.file())
+          && mayWriteSource(snapshot.getAuthor(winner.id()))) {
+        addGap(trace.history.gap(), winner.id());
+      }
+      return history;
+    }
+    FileHistory result = history;
+    for (SourceFiles.Listing listing : Set.copyOf(files.listingsById.values())) {
+      Rule rule = listing.findRule();
+      if (rule != null && mayHaveMatched(rule, row, trace)) {
+        Revision first = trace.history.revisions().getFirst();
+        Placement guess =
+            new Placement(
+                listing.folder() + Names.decodeName(first.body().data()),
+                first.body().parent(),
+                Id.NONE);
+        result =
+            new SpanDeriver(result, listing.folder(), null, trace, now)
+                .recordUncertain(times, guess);
+      }
+    }
+    return result;
+  }
+
+  private boolean mayHaveMatched(Rule rule, int row, SourceHistory.Trace trace) {
+    RuleEvaluator evaluator =
+        evaluators.computeIfAbsent(
+            rule,
+            _ -> new RuleEvaluator(rule, snapshot, view.getColumns(), view.getDirectoryResolver()));
+    if (evaluator.matchesRow(row)) {
+      return false; // The folder omits it as clutter, or lists a copy of it.
+    }
+    if (!trace.annotations.isEmpty()
+        || (rule.dependsOn(Dependency.PATHS) && !trace.ancestorMoves.isEmpty())) {
+      return true;
+    }
+    Set<Id> evaluated = new HashSet<>();
+    for (int former = row;
+        former != NONE && changes.isUnseen(table.readWinner(former));
+        former = table.getPreviousRow(former)) {
+      evaluated.add(table.getRevisionId(former));
+      if (!table.isDeleted(former) && evaluator.matchesFormerRow(former)) {
+        return true;
+      }
+    }
+    // A compaction keeps no row of an earlier revision. It can match if its name differs.
+    String name = Names.decodeName(trace.history.revisions().getLast().body().data());
+    return trace.history.revisions().stream()
+        .anyMatch(revision ->
+            changes.isUnseen(revision)
+                && !evaluated.contains(revision.id())
+                && (table.isDeleted(row)
+                    || rule.dependsOn(Dependency.PATHS)
+                    || !Names.decodeName(revision.body().data()).equals(name)));
+  }
+
+  private boolean mayWriteSource(DeviceId author) {
+    return volumes.stream()
+        .map(snapshot.getHousehold().volumes()::get)
+        .anyMatch((@Nullable Volume volume) ->
+            volume != null && (volume.portable() || volume.host().equals(author)));
+  }
+
+  /** Returns whether {@code node}, or a folder above it in the source, has an unseen edit. */
+  private boolean isFolderChanged(FolderTree.@Nullable Node node) {
+    for (FolderTree.Node each = node; each != null; each = each.parent) {
+      for (FolderRecord record : each.records) {
+        Interval times = changes.timesByFolder.get(record.id());
+        if (times != null
+            && files.listingsById.containsKey(record.id())
+            && (times.hasDuration() || !changes.mayBeNew(record.id()))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Nothing shows which entries a folder of the source had between two unseen definitions. */
+  private void checkFolder(Id folder, Interval times) {
+    RecordState state = snapshot.findState(RecordKey.ofEntity(folder));
+    if (times.hasDuration()
+        && state != null
+        && (files.listingsById.containsKey(folder)
+            || (files.isVirtual()
+                && state
+                    .streamRevisions()
+                    .anyMatch(each -> files.listingsById.containsKey(each.body().parent()))))) {
+      addGap(times, changes.lastFolderEdit);
+    }
+  }
+
+  private void addGap(Interval times, Id revision) {
+    if (times.hasDuration()) {
+      gap = gap.join(times);
+      gapId = revision;
+    }
+  }
+
+  /** A deletion of a file names no directory. */
+  private Id findVolume(FileHistory history, SourceHistory.Trace trace) {
+    for (Revision revision : trace.history.revisions().reversed()) {
+      Id parent = revision.body().parent();
+      int row = parent.isNone() ? NONE : snapshot.findRow(table.findRecord(parent));
+      if (row != NONE) {
+        return table.getType(row).isDiskEntry() ? view.getRowAccess().findVolume(row) : parent;
+      }
+    }
+    return history.volume();
+  }
+}
