@@ -16,6 +16,9 @@ interface UploadItem {
 interface UploadOutcome {
   status: "created" | "unchanged" | "incomplete" | "digest_needed";
   offset: number;
+  /** Where the file is stored, once it is. */
+  path: string;
+  sha256: string;
 }
 
 interface UploadVersion {

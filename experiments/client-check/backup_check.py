@@ -53,7 +53,6 @@ RECOVERY_SLACK_S = 20
 QUOTA_BLOCK_BYTES, QUOTA_STEP_BYTES = 4096, 400 * 4096
 QUOTA_UPLOAD_SIZES = [1, 4097, 150_000, 600_000]
 QUOTA_PROPAGATION_S = 3
-DESKTOP_LAN_CLIENTS = ("limited", "camera-desktop", "phone")
 
 
 def send_upload(connection: http.client.HTTPConnection, target: str, authorization: str, content: bytes) -> bytes:
@@ -368,13 +367,9 @@ def check_quotas(events: list[Event]) -> Iterator[str]:
 
 def check_refusals(events: list[Event]) -> Iterator[str]:
     """An upload or a backup fails only near a fault, and never with an internal error."""
-    quotas = select_events(events, "quota")
     for request in select_events(events, "upload") + select_events(events, "copy"):
         is_over_quota = (request["client"], request.get("error")) == ("limited", "quota_exceeded")
-        # A change of any client's limits closes every connection of the desktop's listener.
-        is_closed = request.get("error") == "no_response" and request["client"] in DESKTOP_LAN_CLIENTS and any(
-            quota["start"] <= request["end"] and request["start"] <= quota["end"] for quota in quotas)
-        if "error" in request and not is_over_quota and not is_closed and (
+        if "error" in request and not is_over_quota and (
                 request["error"] == "internal_error" or not find_faults(events, request, RECOVERY_SLACK_S)):
             yield describe_request(request)
 

@@ -132,7 +132,7 @@ public final class StagedFile implements AutoCloseable {
     return size;
   }
 
-  VolumePath getPath() {
+  public VolumePath getPath() {
     return path;
   }
 

@@ -1,5 +1,6 @@
 package hometree.upload;
 
+import hometree.managed.ChangeGuard;
 import hometree.managed.FileChange;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
@@ -8,6 +9,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Futures;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.read.LocalFiles;
 import hometree.upload.Outcome.Status;
 import hometree.upload.Recorder.Expectation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,22 +32,43 @@ final class EntryEditor {
   /** A copy is staged whole before any of it is listed. */
   private static final int MAX_COPIED_ENTRIES = 10_000;
 
+  /**
+   * The destination of a move or copy.
+   *
+   * @param version the ID under which the entry that has the name is kept, or null if it is free
+   * @param needsRemoval whether that entry must leave first, since only a file replaces a file
+   */
+  private record Target(VolumePath path, @Nullable String version, boolean needsRemoval) {
+    Status getStatus() {
+      return version == null ? Status.CREATED : Status.REPLACED;
+    }
+
+    @Nullable VolumePath findVersionPath() {
+      return version == null || needsRemoval ? null : Versions.getPath(version, path);
+    }
+  }
+
   private final HostContext host;
   private final Versions versions;
   private final Quotas quotas;
   private final Uploader uploader;
   private final VolumeRecords records;
+  private final Spellings spellings;
+  private final UploadGuard guard;
 
-  EntryEditor(HostContext host, Versions versions, Quotas quotas, Uploader uploader) {
+  EntryEditor(
+      HostContext host, Versions versions, Quotas quotas, Uploader uploader, Requester requester) {
     this.host = host;
     this.versions = versions;
     this.quotas = quotas;
     this.uploader = uploader;
     records = host.readRecords();
+    spellings = new Spellings(host, records);
+    guard = new UploadGuard(host, requester);
   }
 
   Reply createDirectory(Operation.CreateDirectory creation) {
-    VolumePath path = creation.path();
+    VolumePath path = spellings.resolvePath(creation.path());
     BasicFileAttributes existing = host.disk().readAttributes(path);
     if (existing != null && !(creation.createsParents() && existing.isDirectory())) {
       throw new HometreeException(ErrorCode.ALREADY_EXISTS, "\"" + path + "\" already exists");
@@ -52,45 +76,68 @@ final class EntryEditor {
     if (!creation.createsParents()) {
       host.requireParent(path);
     }
-    host.requireListed(path);
+    host.requireListed(path, /* isDirectory= */ true);
+    Expectation expectation =
+        expectEntry(
+            existing == null ? Status.CREATED : Status.UNCHANGED,
+            path,
+            requireAttributes(VolumePath.ROOT),
+            null);
     try (Quotas.Reservation _ = existing == null ? reserveDirectory(path, path) : null) {
-      host.disk().applyChange(new FileChange.CreateDirectory(path));
-      return recordChanges(
-          List.of(expectEntry(existing == null ? Status.CREATED : Status.UNCHANGED, path, null)));
+      host.disk().applyAllOrNone(List.of(new FileChange.CreateDirectory(path)), guard);
+      return recordChanges(List.of(expectation));
     }
   }
 
-  Reply deleteEntry(VolumePath path) {
-    requireSource(path);
-    moveToVersions(path);
-    return recordChanges(List.of(expectEntry(Status.DELETED, path, null)));
+  Reply deleteEntry(Operation.Delete deletion) {
+    VolumePath path = deletion.path();
+    guard.requireVersion(records, path, deletion.requiredVersion());
+    Revision entry = requireSource(path);
+    String version = versions.createId();
+    host.disk().applyAllOrNone(List.of(createRemoval(path, version)), guard);
+    finishVersion(version, path, entry.body().type() == RecordType.DIRECTORY);
+    return recordChanges(List.of(expectAbsence(path)));
   }
 
   Reply moveEntry(Operation.Move move) {
+    guard.requireVersion(records, move.source(), move.requiredVersion());
     Revision source = requireSource(move.source());
+    VolumePath path = spellings.resolvePath(move.path());
+    if (path.equals(move.source()) && !path.equals(move.path())) {
+      // Only the spelling changes, which the caller does next.
+      Outcome outcome = new Outcome(Status.CREATED, path, source.key().subject(), 0, null);
+      return Reply.ofOutcomes(List.of(outcome), List.of(source.id()));
+    }
     boolean isFile = source.body().type() == RecordType.FILE;
     String sha256 = isFile ? host.findVerifiedDigest(source) : null;
-    BasicFileAttributes replaced = checkTarget(move.source(), move.path(), move.replaces());
-    String version = makeRoom(move.path(), replaced, isFile);
-    host.disk()
-        .applyChange(
-            new FileChange.Move(move.source(), move.path(), findVersionPath(version, move.path())));
-    addUsage(version, move.path());
-    if (host.volumes().isIgnored(host.volume(), move.path())) {
-      // The new name makes its directory look like a state directory.
-      host.disk().applyChange(new FileChange.Move(move.path(), move.source(), null));
-      throw HostContext.createIgnoredFailure(move.path());
-    }
-    return recordChanges(
+    Target target = checkTarget(move.source(), path, move.replaces(), isFile);
+    requireOneDisk(move.source(), source, path);
+    List<Expectation> expectations =
         List.of(
-            expectEntry(replaced == null ? Status.CREATED : Status.REPLACED, move.path(), sha256),
-            expectEntry(Status.DELETED, move.source(), null)));
+            expectEntry(target.getStatus(), path, requireAttributes(move.source()), sha256),
+            expectAbsence(move.source()));
+    replaceTarget(
+        target, List.of(new FileChange.Move(move.source(), path, target.findVersionPath())));
+    return recordChanges(expectations);
+  }
+
+  /** Renames {@code from} to {@code to}, which differs only in case or Unicode form. */
+  Reply respellEntry(VolumePath from, VolumePath to) {
+    Revision entry = requireEntry(from);
+    String sha256 = entry.body().type() == RecordType.FILE ? host.findVerifiedDigest(entry) : null;
+    Expectation expectation = expectEntry(Status.CREATED, to, requireAttributes(from), sha256);
+    host.disk().applyAllOrNone(List.of(new FileChange.Move(from, to, null)), guard);
+    return recordChanges(List.of(expectation, expectAbsence(from)));
   }
 
   /** Copies the listed entries, so nothing that the volume excludes. */
   Reply copyEntry(Operation.Copy copy) {
+    guard.requireVersion(records, copy.source(), copy.requiredVersion());
     Revision source = requireEntry(copy.source());
-    BasicFileAttributes replaced = checkTarget(copy.source(), copy.path(), copy.replaces());
+    VolumePath top = spellings.resolvePath(copy.path());
+    Target target =
+        checkTarget(copy.source(), top, copy.replaces(), source.body().type() == RecordType.FILE);
+    BasicFileAttributes directoryAttributes = requireAttributes(VolumePath.ROOT);
     List<Runnable> releases = new ArrayList<>();
     try {
       Map<VolumePath, String> digests = new HashMap<>();
@@ -99,31 +146,33 @@ final class EntryEditor {
         Revision entry = records.snapshot.getTable().readWinner(row);
         VolumePath path =
             UploadPaths.rebasePath(
-                Objects.requireNonNull(records.findPath(row)), copy.source(), copy.path());
+                Objects.requireNonNull(records.findPath(row)), copy.source(), top);
         UploadPaths.requireWritable(uploader, path);
         if (entry.body().type() == RecordType.DIRECTORY) {
-          releases.add(reserveDirectory(copy.path(), path)::close);
+          releases.add(reserveDirectory(top, path)::close);
           changes.add(new FileChange.CreateDirectory(path));
         } else if (entry.body().type() == RecordType.FILE) {
-          Transfer file = LocalCopies.stageCopy(host, quotas, uploader, entry, copy.path());
+          Transfer file = LocalCopies.stageCopy(host, quotas, uploader, entry, top);
           releases.add(file::close);
           file.getReservation().expectRecord(path, records.findEntry(path));
           FileOffer offer = new FileOffer(path, 0, entry.body().modifiedMillis(), null);
           digests.put(path, Objects.requireNonNull(file.finishFile(offer).sha256()));
-          changes.add(new FileChange.Put(file.getFile(), path, null));
+          changes.add(
+              new FileChange.Put(
+                  file.getFile(), path, path.equals(top) ? target.findVersionPath() : null));
         }
       }
-      String version = makeRoom(copy.path(), replaced, source.body().type() == RecordType.FILE);
-      if (changes.getFirst() instanceof FileChange.Put put) {
-        changes.set(
-            0, new FileChange.Put(put.file(), put.path(), findVersionPath(version, put.path())));
-      }
-      applyChanges(changes);
-      addUsage(version, copy.path());
-      Status status = replaced == null ? Status.CREATED : Status.REPLACED;
+      replaceTarget(target, changes);
       return recordChanges(
           changes.stream()
-              .map(change -> expectEntry(status, change.path(), digests.get(change.path())))
+              .map(change ->
+                  expectEntry(
+                      target.getStatus(),
+                      change.path(),
+                      change instanceof FileChange.Put put
+                          ? put.file().getCommittedAttributes()
+                          : directoryAttributes,
+                      digests.get(change.path())))
               .toList());
     } finally {
       releases.forEach(Runnable::run);
@@ -135,20 +184,38 @@ final class EntryEditor {
     List<Version> files = versions.requireFiles(restoration.version(), restoration.path());
     String displaced = versions.createId();
     List<FileChange> moves = new ArrayList<>();
+    List<Expectation> expectations = new ArrayList<>();
     for (Version file : files) {
-      host.requireListed(file.path());
-      moves.add(
-          new FileChange.Move(
-              Versions.getPath(file.id(), file.path()),
-              file.path(),
-              Versions.getPath(displaced, file.path())));
+      VolumePath source = Versions.getPath(file.id(), file.path());
+      VolumePath path = spellings.resolvePath(file.path());
+      BasicFileAttributes current = host.disk().readAttributes(path);
+      if (current != null && !current.isRegularFile()) {
+        throw new HometreeException(
+            ErrorCode.ALREADY_EXISTS,
+            "\"%s\" is no longer a file, so nothing was restored; move it away".formatted(path));
+      }
+      moves.add(new FileChange.Move(source, path, Versions.getPath(displaced, file.path())));
+      expectations.add(
+          expectEntry(Status.CREATED, path, requireAttributes(source), host.hashFile(source)));
     }
-    applyChanges(moves);
+    host.disk()
+        .applyAllOrNone(
+            moves,
+            new ChangeGuard() {
+              @Override
+              public void checkBefore(FileChange change) {
+                guard.requireConnected();
+              }
+            });
     versions.deleteEmptyDirectories(restoration.version(), restoration.path());
-    return recordChanges(
-        files.stream()
-            .map(file -> expectEntry(Status.CREATED, file.path(), host.hashFile(file.path())))
-            .toList());
+    // A deleted directory has also taken its unlisted files along, which get no record.
+    for (Expectation expectation : expectations) {
+      if (host.volumes().isIgnored(host.volume(), expectation.path())) {
+        Outcome outcome = Outcome.ofPending(Status.CREATED, expectation.path(), 0);
+        expectation.reply().complete(Reply.ofOutcomes(List.of(outcome), List.of()));
+      }
+    }
+    return recordChanges(expectations);
   }
 
   /** Reserves the directory {@code path}, and the missing parents of its ancestor {@code top}. */
@@ -199,82 +266,129 @@ final class EntryEditor {
     return entry;
   }
 
-  /** Returns the attributes of the entry that a move or copy to {@code path} replaces, or null. */
-  private @Nullable BasicFileAttributes checkTarget(
-      VolumePath source, VolumePath path, boolean replaces) {
+  private Target checkTarget(VolumePath source, VolumePath path, boolean replaces, boolean isFile) {
     if (UploadPaths.isAtOrBelow(path, source) || UploadPaths.isAtOrBelow(source, path)) {
       throw new HometreeException(
           ErrorCode.FORBIDDEN,
           "\"%s\" and \"%s\" overlap; choose another destination".formatted(source, path));
     }
     host.requireParent(path);
-    host.requireListed(path);
+    host.requireListed(path, /* isDirectory= */ !isFile);
     BasicFileAttributes replaced = host.disk().readAttributes(path);
     if (replaced != null && !replaces) {
       throw new HometreeException(
           ErrorCode.PRECONDITION_FAILED,
           "\"" + path + "\" exists, and the request forbids replacing it");
     }
-    // A file system that ignores case finds the source under its new spelling.
     if (replaced != null && records.findEntry(path) == null) {
       throw new HometreeException(
           ErrorCode.ALREADY_EXISTS,
           "the name of \"" + path + "\" is taken on the host's disk; choose another");
     }
-    return replaced;
-  }
-
-  /**
-   * Returns the ID under which a file that replaces a file keeps it, or null. Any other entry at
-   * {@code path} is deleted first, since no rename can replace it.
-   */
-  private @Nullable String makeRoom(
-      VolumePath path, @Nullable BasicFileAttributes replaced, boolean isFile) {
     if (replaced == null) {
-      return null;
+      return new Target(path, null, /* needsRemoval= */ false);
     }
-    if (isFile && replaced.isRegularFile()) {
-      return versions.createId();
+    requireSource(path);
+    return new Target(path, versions.createId(), !(isFile && replaced.isRegularFile()));
+  }
+
+  /** No rename leads from one file system to another. */
+  private void requireOneDisk(VolumePath sourcePath, Revision source, VolumePath path) {
+    Revision parent = records.findEntry(path.getParent());
+    LocalFiles files = host.getLocalFiles();
+    if (parent != null
+        && !Objects.equals(
+            files.findMountDirectory(source.key().subject()),
+            files.findMountDirectory(parent.key().subject()))) {
+      throw new HometreeException(
+          ErrorCode.FORBIDDEN,
+          "\"%s\" and \"%s\" are on different disks of the host; copy it instead"
+              .formatted(sourcePath, path));
     }
-    deleteEntry(path);
-    return null;
   }
 
-  private void moveToVersions(VolumePath path) {
-    String version = versions.createId();
-    host.disk().applyChange(new FileChange.Move(path, Versions.getPath(version, path), null));
-    versions.addUsage(version, path);
-  }
-
-  private static @Nullable VolumePath findVersionPath(@Nullable String version, VolumePath path) {
-    return version == null ? null : Versions.getPath(version, path);
-  }
-
-  private void addUsage(@Nullable String version, VolumePath path) {
+  /** Applies {@code changes}, of which the first creates {@code target}, or changes nothing. */
+  private void replaceTarget(Target target, List<FileChange> changes) {
+    String version = target.version();
+    if (version == null || !target.needsRemoval()) {
+      host.disk().applyAllOrNone(changes, guard);
+    } else {
+      guard.checkBefore(changes.getFirst());
+      applyAfterRemoval(createRemoval(target.path(), version), changes);
+    }
     if (version != null) {
-      versions.addUsage(version, path);
+      finishVersion(version, target.path(), target.needsRemoval());
     }
   }
 
-  private void applyChanges(List<FileChange> changes) {
-    List<FileChange.Failure> failures = host.disk().applyChanges(changes);
-    if (!failures.isEmpty()) {
-      throw failures.getFirst().cause();
+  /** Records the removal in between, so that the new entries do not continue the old records. */
+  private void applyAfterRemoval(FileChange.Move removal, List<FileChange> changes) {
+    Expectation absence = expectAbsence(removal.source());
+    ChangeGuard recordingGuard =
+        new ChangeGuard() {
+          @Override
+          public void checkBefore(FileChange change) {
+            guard.checkBefore(change);
+          }
+
+          @Override
+          public void checkAfter(FileChange change) {
+            guard.checkAfter(change);
+            if (change.equals(removal)) {
+              recordChanges(List.of(absence));
+            }
+          }
+        };
+    try {
+      host.disk()
+          .applyAllOrNone(
+              Stream.concat(Stream.of(removal), changes.stream()).toList(), recordingGuard);
+    } catch (HometreeException e) {
+      if (absence.reply().isDone()) {
+        host.volumes().recordPaths(host.volume(), List.of(removal.source()));
+      }
+      throw e;
     }
   }
 
-  private Expectation expectEntry(Status status, VolumePath path, @Nullable String sha256) {
+  private static FileChange.Move createRemoval(VolumePath path, String version) {
+    return new FileChange.Move(path, Versions.getPath(version, path), null);
+  }
+
+  /** Only files are versions: an empty directory would use quota that no command can free. */
+  private void finishVersion(String version, VolumePath path, boolean mayBeDirectory) {
+    versions.addUsage(version, path);
+    if (mayBeDirectory) {
+      versions.deleteEmptyDirectories(version, path);
+    }
+  }
+
+  private BasicFileAttributes requireAttributes(VolumePath path) {
+    BasicFileAttributes attributes = host.disk().readAttributes(path);
+    if (attributes == null) {
+      throw new HometreeException(ErrorCode.NOT_FOUND, "\"" + path + "\" does not exist");
+    }
+    return attributes;
+  }
+
+  /** Reads no disk, so that no failure can refuse a change that has been made. */
+  private Expectation expectEntry(
+      Status status,
+      VolumePath path,
+      @Nullable BasicFileAttributes attributes,
+      @Nullable String sha256) {
     return new Expectation(
-        status,
-        path,
-        status == Status.DELETED ? null : host.disk().readAttributes(path),
-        sha256,
-        records.findEntry(path),
-        new CompletableFuture<>());
+        status, path, attributes, sha256, records.findEntry(path), new CompletableFuture<>());
+  }
+
+  private Expectation expectAbsence(VolumePath path) {
+    return expectEntry(Status.DELETED, path, null, null);
   }
 
   private Reply recordChanges(List<Expectation> expectations) {
-    new Recorder(host).recordChanges(expectations);
+    new Recorder(host)
+        .recordChanges(
+            expectations.stream().filter(expectation -> !expectation.reply().isDone()).toList());
     List<Outcome> outcomes = new ArrayList<>();
     List<Id> revisions = new ArrayList<>();
     for (Expectation expectation : expectations) {

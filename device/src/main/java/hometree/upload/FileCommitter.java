@@ -1,17 +1,20 @@
 package hometree.upload;
 
+import hometree.managed.ChangeGuard;
 import hometree.managed.FileChange;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.replica.Futures;
 import hometree.scan.disk.VolumePath;
 import hometree.tree.column.Names;
 import hometree.upload.Operation.OnConflict;
 import hometree.upload.Outcome.Status;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,16 +42,55 @@ final class FileCommitter {
       @Nullable Transfer content,
       OnConflict onConflict,
       Id requiredVersion,
+      Requester requester,
       CompletableFuture<Reply> reply) {
     static PendingFile ofAddition(FileOffer offer, @Nullable Transfer content) {
       return new PendingFile(
-          offer, content, OnConflict.ADD_SUFFIX, Id.NONE, new CompletableFuture<>());
+          offer,
+          content,
+          OnConflict.ADD_SUFFIX,
+          Id.NONE,
+          Requester.ALWAYS,
+          new CompletableFuture<>());
+    }
+  }
+
+  /** What becomes of one file. */
+  private sealed interface Plan {
+    PendingFile file();
+
+    ChangeGuard guard();
+  }
+
+  /** The disk already has the content, which needs only to be durable. */
+  private record Reuse(PendingFile file, BasicFileAttributes attributes) implements Plan {
+    @Override
+    public ChangeGuard guard() {
+      return ChangeGuard.NONE;
     }
   }
 
   /** {@code version} is the ID under which the replaced file is kept, if there is one. */
-  private record Plan(
-      PendingFile file, @Nullable Revision previous, @Nullable String version, boolean isRepeat) {}
+  private record Storage(
+      PendingFile file,
+      ChangeGuard guard,
+      @Nullable Revision previous,
+      @Nullable String version,
+      boolean isRepeat)
+      implements Plan {}
+
+  /** Applies each file's own checks. */
+  private record GroupGuard(Map<FileChange, Plan> plans) implements ChangeGuard {
+    @Override
+    public void checkBefore(FileChange change) {
+      Objects.requireNonNull(plans.get(change)).guard().checkBefore(change);
+    }
+
+    @Override
+    public void checkAfter(FileChange change) {
+      Objects.requireNonNull(plans.get(change)).guard().checkAfter(change);
+    }
+  }
 
   private final HostContext host;
   private final Versions versions;
@@ -61,6 +103,11 @@ final class FileCommitter {
     this.versions = versions;
     this.lock = lock;
     recorder = new Recorder(host);
+  }
+
+  Reply commitFile(PendingFile file) {
+    commitFiles(List.of(file));
+    return Futures.awaitResult(file.reply());
   }
 
   /** Returns once the reply of each of {@code files} is complete. */
@@ -78,13 +125,18 @@ final class FileCommitter {
     }
   }
 
-  /** Leaves a second file of one name for the next group, which then sees the first. */
+  /**
+   * Leaves a second file of one name, or a second spelling of one directory, for the next group,
+   * which then sees the first.
+   */
   private List<PendingFile> takeGroup() {
     List<PendingFile> group = new ArrayList<>();
     Set<String> paths = new HashSet<>();
+    Map<String, VolumePath> directories = new HashMap<>();
     for (var files = queue.iterator(); files.hasNext(); ) {
       PendingFile file = files.next();
-      if (paths.add(foldPath(file.offer().path()))) {
+      VolumePath path = file.offer().path();
+      if (claimSpelling(directories, path.getParent()) && paths.add(foldPath(path))) {
         group.add(file);
         files.remove();
       }
@@ -92,12 +144,17 @@ final class FileCommitter {
     return group;
   }
 
+  private static boolean claimSpelling(Map<String, VolumePath> spellings, VolumePath directory) {
+    return directory.isRoot()
+        || (claimSpelling(spellings, directory.getParent())
+            && spellings.computeIfAbsent(foldPath(directory), _ -> directory).equals(directory));
+  }
+
   private void commitGroup(List<PendingFile> group) {
     try {
       FileNames names = new FileNames(host);
       Set<String> claimedPaths = new HashSet<>();
-      Map<FileChange.Put, Plan> plans = new LinkedHashMap<>();
-      List<Recorder.Expectation> expectations = new ArrayList<>();
+      Map<FileChange, Plan> plans = new LinkedHashMap<>();
       // A replacement cannot avoid its name, so it claims that first.
       for (PendingFile file : group) {
         if (file.onConflict() != OnConflict.ADD_SUFFIX) {
@@ -107,25 +164,20 @@ final class FileCommitter {
       for (PendingFile file : group) {
         try {
           if (file.onConflict() == OnConflict.ADD_SUFFIX) {
-            planAddition(file, names, claimedPaths, plans, expectations);
+            planAddition(file, names, claimedPaths, plans);
           } else {
-            planReplacement(file, names.records, plans);
+            planReplacement(file, names, plans);
           }
         } catch (HometreeException e) {
           file.reply().completeExceptionally(e);
         }
       }
-      plans.forEach((put, plan) ->
-          Objects.requireNonNull(plan.file().content())
-              .getReservation()
-              .expectRecord(put.path(), names.records.findEntry(put.path())));
-      for (FileChange.Failure failure : host.disk().applyChanges(List.copyOf(plans.keySet()))) {
-        Objects.requireNonNull(plans.remove(failure.change()))
-            .file()
-            .reply()
-            .completeExceptionally(failure.cause());
+      for (FileChange.Failure failure :
+          host.disk().applyChanges(List.copyOf(plans.keySet()), new GroupGuard(plans))) {
+        retryOrFail(Objects.requireNonNull(plans.remove(failure.change())), failure);
       }
-      plans.forEach((put, plan) -> finishChange(put, plan, expectations));
+      List<Recorder.Expectation> expectations = new ArrayList<>();
+      plans.forEach((change, plan) -> expectations.add(finishChange(change.path(), plan)));
       recorder.recordChanges(expectations);
     } catch (RuntimeException | Error e) {
       group.forEach(file -> file.reply().completeExceptionally(e));
@@ -133,91 +185,110 @@ final class FileCommitter {
   }
 
   private void planAddition(
-      PendingFile file,
-      FileNames names,
-      Set<String> claimedPaths,
-      Map<FileChange.Put, Plan> plans,
-      List<Recorder.Expectation> expectations) {
+      PendingFile file, FileNames names, Set<String> claimedPaths, Map<FileChange, Plan> plans) {
     FileOffer offer = file.offer();
-    String sha256 = Objects.requireNonNull(offer.sha256());
     FileNames.Candidates candidates =
         names.listCandidates(offer, path -> claimedPaths.contains(foldPath(path)));
-    FileNames.ExistingFile equal = names.findEqualFile(candidates, sha256);
-    if (equal != null && !isReplacedBy(plans, equal.path())) {
+    FileNames.ExistingFile equal =
+        names.findEqualFile(candidates, Objects.requireNonNull(offer.sha256()));
+    if (equal != null && !claimedPaths.contains(foldPath(equal.path()))) {
       host.requireListed(equal.path());
-      if (!names.hasRecordedDigest(equal.path())) {
-        host.disk().syncFile(equal.path());
+      if (plans.putIfAbsent(new FileChange.Sync(equal.path()), new Reuse(file, equal.attributes()))
+          != null) {
+        queue.add(file);
       }
-      expectations.add(
-          new Recorder.Expectation(
-              Status.UNCHANGED, equal.path(), equal.attributes(), sha256, null, file.reply()));
     } else if (file.content() == null) {
       Outcome missing = Outcome.ofPending(Status.INCOMPLETE, offer.path(), 0);
       file.reply().complete(Reply.ofOutcomes(List.of(missing), List.of()));
     } else {
       claimedPaths.add(foldPath(candidates.freePath()));
-      plans.put(
-          new FileChange.Put(file.content().getFile(), candidates.freePath(), null),
-          new Plan(file, null, null, false));
+      planStorage(
+          new Storage(file, new UploadGuard(host, file.requester()), null, null, false),
+          candidates.freePath(),
+          plans);
     }
   }
 
-  private static boolean isReplacedBy(Map<FileChange.Put, Plan> plans, VolumePath path) {
-    return plans.keySet().stream().anyMatch(put -> put.path().equals(path));
-  }
-
-  private void planReplacement(
-      PendingFile file, VolumeRecords records, Map<FileChange.Put, Plan> plans) {
-    VolumePath path = file.offer().path();
+  private void planReplacement(PendingFile file, FileNames names, Map<FileChange, Plan> plans) {
+    VolumePath path = names.spellings.resolvePath(file.offer().path());
     BasicFileAttributes existing = host.disk().readAttributes(path);
-    Revision previous = records.findEntry(path);
+    Revision previous = names.records.findEntry(path);
     host.requireParent(path);
-    if ((existing != null && file.onConflict() == OnConflict.REFUSE)
-        || (!file.requiredVersion().isNone()
-            && (previous == null || !previous.contentVersion().equals(file.requiredVersion())))) {
-      throw new HometreeException(
-          ErrorCode.PRECONDITION_FAILED,
-          "\"%s\" is not in the state that the request's condition names".formatted(path));
+    if (existing != null && file.onConflict() == OnConflict.REFUSE) {
+      throw UploadGuard.createConditionFailure(path);
     }
+    UploadGuard guard = new UploadGuard(host, file.requester());
+    guard.requireVersion(names.records, path, file.requiredVersion());
     String version = existing == null ? null : versions.createId();
     boolean isRepeat =
         previous != null
             && previous.body().type() == RecordType.FILE
             && Objects.equals(file.offer().sha256(), host.findVerifiedDigest(previous));
-    plans.put(
-        new FileChange.Put(
-            Objects.requireNonNull(file.content()).getFile(),
-            path,
-            version == null ? null : Versions.getPath(version, path)),
-        new Plan(file, previous, version, isRepeat));
+    planStorage(new Storage(file, guard, previous, version, isRepeat), path, plans);
   }
 
-  private void finishChange(
-      FileChange.Put put, Plan plan, List<Recorder.Expectation> expectations) {
-    VolumePath path = put.path();
+  private static void planStorage(Storage plan, VolumePath path, Map<FileChange, Plan> plans) {
+    Transfer content = Objects.requireNonNull(plan.file().content());
+    content.getReservation().expectRecord(path, plan.previous());
     String version = plan.version();
-    if (host.volumes().isIgnored(host.volume(), path)) {
-      // Its content makes its directory look like a state directory.
-      host.disk().applyChange(new FileChange.Delete(path));
-      if (version != null) {
-        host.disk().applyChange(new FileChange.Move(Versions.getPath(version, path), path, null));
+    plans.put(
+        new FileChange.Put(
+            content.getFile(), path, version == null ? null : Versions.getPath(version, path)),
+        plan);
+  }
+
+  /** A file whose free name another program has taken meanwhile is planned again. */
+  private void retryOrFail(Plan plan, FileChange.Failure failure) {
+    HometreeException cause = failure.cause();
+    try {
+      if (cause.getCode() == ErrorCode.ALREADY_EXISTS
+          && plan instanceof Storage storage
+          && storage.version() == null
+          && host.disk().readAttributes(failure.change().path()) != null) {
+        queue.add(plan.file());
+        return;
       }
-      plan.file().reply().completeExceptionally(HostContext.createIgnoredFailure(path));
-      return;
+    } catch (HometreeException e) {
+      cause = e;
     }
-    if (version != null && plan.isRepeat()) {
-      versions.deleteVersion(version, path);
-    } else if (version != null) {
-      versions.addUsage(version, path);
-    }
-    expectations.add(
-        new Recorder.Expectation(
+    plan.file().reply().completeExceptionally(cause);
+  }
+
+  /** The change is durable, so nothing here may fail it. */
+  private Recorder.Expectation finishChange(VolumePath path, Plan plan) {
+    PendingFile file = plan.file();
+    String sha256 = Objects.requireNonNull(file.offer().sha256());
+    return switch (plan) {
+      case Reuse reuse ->
+          new Recorder.Expectation(
+              Status.UNCHANGED, path, reuse.attributes(), sha256, null, file.reply());
+      case Storage storage -> {
+        String version = storage.version();
+        if (version != null && !(storage.isRepeat() && tryDeleteVersion(version, path, sha256))) {
+          versions.addUsage(version, path);
+        }
+        yield new Recorder.Expectation(
             version == null ? Status.CREATED : Status.REPLACED,
             path,
-            put.file().getCommittedAttributes(),
-            plan.file().offer().sha256(),
-            plan.previous(),
-            plan.file().reply()));
+            Objects.requireNonNull(file.content()).getFile().getCommittedAttributes(),
+            sha256,
+            storage.previous(),
+            file.reply());
+      }
+    };
+  }
+
+  /** The version may hold what a program on the host has saved since the plan was made. */
+  private boolean tryDeleteVersion(String version, VolumePath path, String sha256) {
+    try {
+      boolean isEqual = sha256.equals(host.hashFile(Versions.getPath(version, path)));
+      if (isEqual) {
+        versions.deleteVersion(version, path);
+      }
+      return isEqual;
+    } catch (HometreeException kept) {
+      return false;
+    }
   }
 
   private static String foldPath(VolumePath path) {

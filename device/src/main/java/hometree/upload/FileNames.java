@@ -2,10 +2,6 @@ package hometree.upload;
 
 import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
-import hometree.scan.record.Records;
-import hometree.tree.Entry;
-import hometree.tree.TreeView;
-import hometree.tree.column.Digests;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,22 +21,23 @@ final class FileNames {
 
   final VolumeRecords records;
 
+  final Spellings spellings;
+
   private final HostContext host;
-  private final TreeView view;
-  private final @Nullable Entry volumeEntry;
 
   FileNames(HostContext host) {
     this.host = host;
     records = host.readRecords();
-    view = host.tree().getBackgroundView();
-    volumeEntry = view.findById(host.volume());
+    spellings = new Spellings(host, records);
   }
 
   /** {@code isClaimed} accepts the paths that other files of the batch are about to take. */
   Candidates listCandidates(FileOffer file, Predicate<VolumePath> isClaimed) {
     List<ExistingFile> equalSizeFiles = new ArrayList<>();
+    VolumePath first =
+        spellings.resolvePath(file.path().getParent()).resolve(file.path().getName());
     for (int number = 1; ; number++) {
-      VolumePath requested = UploadPaths.addSuffix(file.path(), number);
+      VolumePath requested = UploadPaths.addSuffix(first, number);
       VolumePath path = findListedSpelling(requested);
       BasicFileAttributes attributes = host.disk().readAttributes(path);
       if (attributes == null && !isClaimed.test(requested)) {
@@ -59,13 +56,6 @@ final class FileNames {
         .orElse(null);
   }
 
-  boolean hasRecordedDigest(VolumePath path) {
-    Revision file = records.findEntry(path);
-    return file != null
-        && Digests.findDigest(records.snapshot, file.key().subject(), file.contentVersion())
-            != null;
-  }
-
   /** A crash may have left a whole file without its digest. Returns null if it is unreadable. */
   private @Nullable String readDigest(VolumePath path) {
     Revision file = records.findEntry(path);
@@ -75,15 +65,7 @@ final class FileNames {
 
   /** The tree ignores case and Unicode form, so {@code a.JPG} takes the name {@code a.jpg}. */
   private VolumePath findListedSpelling(VolumePath path) {
-    Entry listed = volumeEntry == null ? null : view.find(volumeEntry.path() + "/" + path);
-    VolumePath spelling =
-        listed == null
-            ? null
-            : Records.findPath(view.getSnapshot(), host.volume(), listed.recordId());
-    return spelling != null
-            && spelling.getParent().equals(path.getParent())
-            && host.disk().readAttributes(path) == null
-        ? spelling
-        : path;
+    VolumePath spelling = spellings.resolveName(path);
+    return !spelling.equals(path) && host.disk().readAttributes(path) == null ? spelling : path;
   }
 }

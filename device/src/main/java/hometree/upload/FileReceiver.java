@@ -2,17 +2,15 @@ package hometree.upload;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.replica.Futures;
 import hometree.scan.disk.VolumePath;
-import hometree.upload.FileCommitter.PendingFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 
 /**
  * Receives the files of one volume, and keeps interrupted uploads until they resume or expire. They
@@ -31,13 +29,11 @@ final class FileReceiver {
 
   private final HostContext host;
   private final Quotas quotas;
-  private final FileCommitter committer;
   private final Map<Key, Transfer> resumableTransfers = new ConcurrentHashMap<>();
 
-  FileReceiver(HostContext host, Quotas quotas, FileCommitter committer) {
+  FileReceiver(HostContext host, Quotas quotas) {
     this.host = host;
     this.quotas = quotas;
-    this.committer = committer;
   }
 
   /** Returns the offset at which an upload of {@code file} can resume, or 0. */
@@ -46,12 +42,20 @@ final class FileReceiver {
     return transfer == null ? 0 : transfer.getReceivedBytes();
   }
 
-  /** Throws {@link IOException} only if {@code body} fails. */
-  Reply receiveFile(Uploader uploader, Operation.Write write, InputStream body) throws IOException {
+  /**
+   * Passes the complete file, with its size and digest, to {@code commit}. Throws {@link
+   * IOException} only if {@code body} fails.
+   */
+  Reply receiveFile(
+      Uploader uploader,
+      Operation.Write write,
+      InputStream body,
+      BiFunction<FileOffer, Transfer, Reply> commit)
+      throws IOException {
     FileOffer offer = write.file();
     host.requireListed(offer.path());
     if (write.onConflict() != Operation.OnConflict.ADD_SUFFIX) {
-      host.requireParent(offer.path());
+      requireParent(offer.path());
     }
     Key key = new Key(uploader, offer);
     Transfer transfer = openTransfer(uploader, write, key);
@@ -79,7 +83,7 @@ final class FileReceiver {
             List.of(Outcome.ofPending(Outcome.Status.INCOMPLETE, offer.path(), offset)), List.of());
       }
       resumableTransfers.remove(key, transfer);
-      return commitTransfer(write, transfer);
+      return commit.apply(finishTransfer(write, transfer), transfer);
     } finally {
       if (!isKept) {
         resumableTransfers.remove(key, transfer);
@@ -134,20 +138,20 @@ final class FileReceiver {
     return transfer;
   }
 
-  private Reply commitTransfer(Operation.Write write, Transfer transfer) {
+  /** Refuses early what the commit would refuse. Another request may be renaming the parent. */
+  private void requireParent(VolumePath path) {
+    VolumePath listed = new Spellings(host, host.readRecords()).resolvePath(path);
+    if (listed.getParent().equals(path.getParent())) {
+      host.requireParent(path);
+    }
+  }
+
+  private FileOffer finishTransfer(Operation.Write write, Transfer transfer) {
     if (write.offset() > 0 && write.file().sha256() == null) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST,
           "the last part of a resumed upload needs the file's SHA-256; nothing was stored");
     }
-    PendingFile file =
-        new PendingFile(
-            transfer.finishFile(write.file()),
-            transfer,
-            write.onConflict(),
-            write.requiredVersion(),
-            new CompletableFuture<>());
-    committer.commitFiles(List.of(file));
-    return Futures.awaitResult(file.reply());
+    return transfer.finishFile(write.file());
   }
 }

@@ -4,6 +4,7 @@ import hometree.content.peer.ContentThrottle;
 import hometree.content.peer.Protocol;
 import hometree.replica.Futures;
 import hometree.upload.UploadChannel.FrameType;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
@@ -30,11 +31,13 @@ final class ForwardedCall {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(20);
 
   private final UploadChannel channel;
+  private final Requester requester;
   private final CompletableFuture<Boolean> isBodyRequested = new CompletableFuture<>();
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private volatile boolean isReceived;
 
-  ForwardedCall(UploadChannel channel) {
+  ForwardedCall(UploadChannel channel, Requester requester) {
+    this.requester = requester;
     this.channel = channel;
   }
 
@@ -79,12 +82,20 @@ final class ForwardedCall {
 
   private void readAnswer() {
     try {
-      while (!reply.isDone()) {
+      for (boolean isConfirming = false; !reply.isDone(); ) {
         FrameType type = channel.readHeader();
         byte[] payload = channel.readPayload();
         isReceived = true;
+        isConfirming |= type == FrameType.CONFIRM;
+        // Closing the stream keeps the host from starting a change that nobody waits for.
+        if (isConfirming
+            && (type == FrameType.CONFIRM || type == FrameType.HEARTBEAT)
+            && !requester.isConnected()) {
+          throw new EOFException("the client has closed its connection");
+        }
         switch (type) {
           case HEARTBEAT -> {}
+          case CONFIRM -> channel.sendFrame(FrameType.CONFIRM, new byte[0]);
           case CONTINUE -> isBodyRequested.complete(true);
           case REPLY -> reply.complete(UploadCodec.decodeReply(payload));
           case ERROR -> throw Protocol.decodeError(payload);

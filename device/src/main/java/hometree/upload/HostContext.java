@@ -9,6 +9,7 @@ import hometree.model.Sha256;
 import hometree.replica.Replica;
 import hometree.scan.VolumeManager;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.PathClasses;
 import hometree.scan.read.LocalFiles;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.service.Tree;
@@ -20,6 +21,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One managed volume on its host: its disk, its records and its scanner. Thread-safe. */
@@ -59,11 +61,34 @@ record HostContext(
     }
   }
 
-  /** Throws {@code INVALID_PATH} if the scanner would not list a file at {@code path}. */
-  void requireListed(VolumePath path) {
+  /**
+   * Throws {@code INVALID_PATH} if the scanner would not list an entry at {@code path}, or if it
+   * has the name of a credential, which every device could then read.
+   */
+  void requireListed(VolumePath path, boolean isDirectory) {
     if (volumes.isIgnored(volume, path)) {
       throw createIgnoredFailure(path);
     }
+    VolumePath credential = PathClasses.findCredential(path, isDirectory, this::listIgnoreRules);
+    if (credential != null) {
+      throw new HometreeException(
+          ErrorCode.INVALID_PATH,
+          ("\"%s\" has the name of a credential, and every device could read it; to share it, add"
+                  + " the line \"!%s\" to .hometreeignore in the volume's root, on its host")
+              .formatted(credential, credential.getName()));
+    }
+  }
+
+  /** As the other form, for a file. */
+  void requireListed(VolumePath path) {
+    requireListed(path, /* isDirectory= */ false);
+  }
+
+  private List<String> listIgnoreRules() {
+    return volumes.listVolumes().stream()
+        .filter(status -> status.id().equals(volume))
+        .flatMap(status -> status.ignoreRules().stream())
+        .toList();
   }
 
   /** Throws {@code EDIT_CONFLICT}, as WebDAV requires, unless the parent is a directory. */

@@ -1,13 +1,13 @@
 package hometree.upload;
 
 import hometree.index.RecordTable;
-import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Futures;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.PathClasses;
 import hometree.tree.column.Kind;
 import hometree.tree.copies.Fingerprint;
 import hometree.upload.FileCommitter.PendingFile;
@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -38,6 +37,10 @@ final class KnownContent {
   private final FileNames names;
   private final LongSet knownSizes = new LongOpenHashSet();
   private final Map<String, Integer> rowsByDigest = new HashMap<>();
+
+  /** The files that need no second name: at or below the request's directory, and in no trash. */
+  private final Map<String, VolumePath> storedPathsByDigest = new HashMap<>();
+
   private final List<PendingFile> pendingFiles = new ArrayList<>();
   private final List<Transfer> copies = new ArrayList<>();
 
@@ -106,10 +109,24 @@ final class KnownContent {
                     records.snapshot, file.key().subject(), file.contentVersion());
             if (digest != null) {
               knownSizes.add(table.getSize(row));
-              rowsByDigest.put(HexFormat.of().formatHex(digest), row);
+              String sha256 = HexFormat.of().formatHex(digest);
+              rowsByDigest.put(sha256, row);
+              VolumePath path = offer.skipsKnownMedia() ? records.findPath(row) : null;
+              if (path != null && countsAsStored(path)) {
+                storedPathsByDigest.merge(sha256, path, this::chooseNearerPath);
+              }
             }
           }
         });
+  }
+
+  private boolean countsAsStored(VolumePath path) {
+    return (uploader.isLimited() || UploadPaths.isBelow(path, offer.directory()))
+        && !PathClasses.isClutter(path);
+  }
+
+  private VolumePath chooseNearerPath(VolumePath first, VolumePath second) {
+    return UploadPaths.isBelow(first, offer.directory()) ? first : second;
   }
 
   private boolean isSearched(FileOffer file) {
@@ -140,22 +157,16 @@ final class KnownContent {
     if (row == null || !isSearched(file) || names.findEqualFile(candidates, sha256) != null) {
       return submitFile(PendingFile.ofAddition(file, null));
     }
+    VolumePath storedPath = isSkippedIfKnown(file) ? storedPathsByDigest.get(sha256) : null;
+    if (storedPath != null) {
+      FileOffer stored = new FileOffer(storedPath, file.size(), file.modifiedMillis(), sha256);
+      return submitFile(PendingFile.ofAddition(stored, null));
+    }
+    host.requireListed(file.path());
     Revision known = names.records.snapshot.getTable().readWinner(row);
-    VolumePath knownPath = Objects.requireNonNull(names.records.findPath(row));
-    if (!isSkippedIfKnown(file)) {
-      host.requireListed(file.path());
-      Transfer copy = LocalCopies.stageCopy(host, quotas, uploader, known, file.path());
-      copies.add(copy);
-      return submitFile(PendingFile.ofAddition(copy.finishFile(file), copy));
-    }
-    if (!sha256.equals(host.findVerifiedDigest(known))) {
-      throw new HometreeException(ErrorCode.REVISION_CHANGED, knownPath + " has changed");
-    }
-    Outcome outcome =
-        new Outcome(
-            Status.UNCHANGED, knownPath, known.key().subject(), known.body().size(), sha256);
-    return CompletableFuture.completedFuture(
-        Reply.ofOutcomes(List.of(outcome), List.of(known.id())));
+    Transfer copy = LocalCopies.stageCopy(host, quotas, uploader, known, file.path());
+    copies.add(copy);
+    return submitFile(PendingFile.ofAddition(copy.finishFile(file), copy));
   }
 
   private CompletableFuture<Reply> submitFile(PendingFile file) {

@@ -4,8 +4,18 @@ import hometree.model.Id;
 import hometree.scan.disk.VolumePath;
 import java.util.List;
 
-/** A request to the host of a managed volume. Paths are relative to the volume's root. */
+/**
+ * A request to the host of a managed volume. Paths are relative to the volume's root. The target of
+ * a replacing write, a move or a copy may be spelled otherwise than the entries on the disk, which
+ * then adopt that spelling.
+ */
 public sealed interface Operation {
+  /**
+   * A {@code requiredVersion} that every existing entry meets. {@link Id#NONE} requires nothing,
+   * and any other value is the content version that the host's disk must hold.
+   */
+  Id ANY_VERSION = new Id(-1, Id.MAX_SEQUENCE);
+
   /** What a write does if its name is taken. */
   enum OnConflict {
     /** Different content gets a name such as {@code a (2).jpg}. Missing parents are created. */
@@ -19,10 +29,12 @@ public sealed interface Operation {
   /**
    * Stores those of {@code files} whose content the host already has in the uploader's directory.
    *
-   * @param skipsKnownMedia whether a known photo or video counts as stored wherever it is, instead
-   *     of being copied
+   * @param directory the one that the client has requested
+   * @param skipsKnownMedia whether a photo or video counts as stored, instead of being copied, if
+   *     it is anywhere below {@code directory}, or below a phone's upload directory
    */
-  record Offer(List<FileOffer> files, boolean skipsKnownMedia) implements Operation {
+  record Offer(VolumePath directory, List<FileOffer> files, boolean skipsKnownMedia)
+      implements Operation {
     public static final int MAX_FILES = 1000;
   }
 
@@ -32,7 +44,7 @@ public sealed interface Operation {
    * @param offset {@link #WHOLE_FILE}, or the position of the body in a resumable upload. Such a
    *     body may end early, and what has arrived is kept. A file that arrives in several bodies
    *     needs its digest with the last
-   * @param requiredVersion the content version that the replaced file must have, or {@link Id#NONE}
+   * @param requiredVersion of the replaced file; see {@link #ANY_VERSION}
    */
   record Write(FileOffer file, OnConflict onConflict, long offset, Id requiredVersion)
       implements Operation {
@@ -42,14 +54,17 @@ public sealed interface Operation {
   /** With {@code createsParents}, an existing directory is no failure. */
   record CreateDirectory(VolumePath path, boolean createsParents) implements Operation {}
 
-  record Move(VolumePath source, VolumePath path, boolean replaces) implements Operation {}
+  /** {@code requiredVersion} is that of {@code source}, as in a copy. */
+  record Move(VolumePath source, VolumePath path, boolean replaces, Id requiredVersion)
+      implements Operation {}
 
   /** Without {@code isRecursive}, the copy of a directory is empty. */
-  record Copy(VolumePath source, VolumePath path, boolean replaces, boolean isRecursive)
+  record Copy(
+      VolumePath source, VolumePath path, boolean replaces, boolean isRecursive, Id requiredVersion)
       implements Operation {}
 
   /** Makes the file or directory {@code path} a version. */
-  record Delete(VolumePath path) implements Operation {}
+  record Delete(VolumePath path, Id requiredVersion) implements Operation {}
 
   /** Lists the versions of the files at or below {@code path}, newest first. */
   record ListVersions(VolumePath path, int offset, int limit) implements Operation {

@@ -38,7 +38,8 @@ final class Recorder {
   /**
    * What the records must show at {@code path}.
    *
-   * @param attributes of the entry that the change has left there, or null if it has left none
+   * @param attributes of the entry that the change has left there, or null if it has left none. Of
+   *     a directory, only the type counts
    * @param sha256 of a file, if it is known
    * @param previous the entry that was recorded there before the change, if any
    */
@@ -174,7 +175,13 @@ final class Recorder {
   /** Returns whether another program has changed the entry, so that no record can ever match. */
   private boolean failIfChanged(Expectation expectation) {
     BasicFileAttributes expected = expectation.attributes();
-    BasicFileAttributes current = host.disk().readAttributes(expectation.path());
+    BasicFileAttributes current;
+    try {
+      current = host.disk().readAttributes(expectation.path());
+    } catch (HometreeException undecided) {
+      // The change is durable. A disk that keeps failing also fails the scanner's next pass.
+      return false;
+    }
     boolean isUnchanged =
         (expected == null || current == null)
             ? (expected == null && current == null)

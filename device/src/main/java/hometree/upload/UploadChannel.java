@@ -24,7 +24,9 @@ final class UploadChannel implements AutoCloseable {
     HEARTBEAT,
     REPLY,
     /** An error code's name and a message. The stream carries no further operation. */
-    ERROR
+    ERROR,
+    /** From the host before a change, and back from the member if its client still waits. */
+    CONFIRM
   }
 
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);

@@ -37,7 +37,7 @@ final class UploadCodec {
     writePath(writer, uploader.directory()).writeVarint(uploader.quotaBytes());
     return (switch (request.operation()) {
           case Operation.Offer offer ->
-              writeType(writer, Type.OFFER)
+              writePath(writeType(writer, Type.OFFER), offer.directory())
                   .writeList(offer.files(), UploadCodec::writeFile)
                   .writeBoolean(offer.skipsKnownMedia());
           case Operation.Write write ->
@@ -50,13 +50,16 @@ final class UploadCodec {
                   .writeBoolean(creation.createsParents());
           case Operation.Move move ->
               writePath(writePath(writeType(writer, Type.MOVE), move.source()), move.path())
-                  .writeBoolean(move.replaces());
+                  .writeBoolean(move.replaces())
+                  .writeId(move.requiredVersion());
           case Operation.Copy copy ->
               writePath(writePath(writeType(writer, Type.COPY), copy.source()), copy.path())
                   .writeBoolean(copy.replaces())
-                  .writeBoolean(copy.isRecursive());
+                  .writeBoolean(copy.isRecursive())
+                  .writeId(copy.requiredVersion());
           case Operation.Delete deletion ->
-              writePath(writeType(writer, Type.DELETE), deletion.path());
+              writePath(writeType(writer, Type.DELETE), deletion.path())
+                  .writeId(deletion.requiredVersion());
           case Operation.ListVersions query ->
               writePath(writeType(writer, Type.LIST_VERSIONS), query.path())
                   .writeVarint(query.offset())
@@ -77,7 +80,8 @@ final class UploadCodec {
     Operation operation =
         switch (readEnum(reader, Type.values())) {
           case OFFER ->
-              new Operation.Offer(reader.readList(UploadCodec::readFile), reader.readBoolean());
+              new Operation.Offer(
+                  readPath(reader), reader.readList(UploadCodec::readFile), reader.readBoolean());
           case WRITE ->
               new Operation.Write(
                   readFile(reader),
@@ -86,11 +90,17 @@ final class UploadCodec {
                   reader.readId());
           case CREATE_DIRECTORY ->
               new Operation.CreateDirectory(readPath(reader), reader.readBoolean());
-          case MOVE -> new Operation.Move(readPath(reader), readPath(reader), reader.readBoolean());
+          case MOVE ->
+              new Operation.Move(
+                  readPath(reader), readPath(reader), reader.readBoolean(), reader.readId());
           case COPY ->
               new Operation.Copy(
-                  readPath(reader), readPath(reader), reader.readBoolean(), reader.readBoolean());
-          case DELETE -> new Operation.Delete(readPath(reader));
+                  readPath(reader),
+                  readPath(reader),
+                  reader.readBoolean(),
+                  reader.readBoolean(),
+                  reader.readId());
+          case DELETE -> new Operation.Delete(readPath(reader), reader.readId());
           case LIST_VERSIONS ->
               new Operation.ListVersions(
                   readPath(reader),

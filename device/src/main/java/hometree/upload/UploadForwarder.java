@@ -43,12 +43,13 @@ final class UploadForwarder {
   }
 
   /** Throws {@link ForwardedCall.StreamException}, or {@link IOException} if {@code body} fails. */
-  Reply forwardRequest(DeviceId host, UploadCodec.Request request, InputStream body)
+  Reply forwardRequest(
+      DeviceId host, UploadCodec.Request request, InputStream body, Requester requester)
       throws IOException {
     byte[] payload = UploadCodec.encodeRequest(request);
     UploadChannel reused = takeIdleChannel(host);
     if (reused != null) {
-      ForwardedCall call = new ForwardedCall(reused);
+      ForwardedCall call = new ForwardedCall(reused, requester);
       try {
         return executeCall(host, reused, call, payload, body);
       } catch (ForwardedCall.StreamException e) {
@@ -64,7 +65,7 @@ final class UploadForwarder {
       throw new ForwardedCall.StreamException(e);
     }
     UploadChannel channel = new UploadChannel(stream);
-    return executeCall(host, channel, new ForwardedCall(channel), payload, body);
+    return executeCall(host, channel, new ForwardedCall(channel, requester), payload, body);
   }
 
   private Reply executeCall(

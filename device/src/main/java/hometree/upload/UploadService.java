@@ -79,12 +79,13 @@ public final class UploadService implements AutoCloseable {
    * @throws HometreeException for a refusal. After {@code OWNER_UNREACHABLE} and {@code
    *     STORAGE_FAILURE} the operation may have taken effect, but never for a part of a file
    */
-  public Reply execute(Uploader uploader, Operation operation, InputStream body)
+  public Reply execute(
+      Uploader uploader, Operation operation, InputStream body, Requester requester)
       throws IOException {
     Household household = replica.getSnapshot().getHousehold();
     Volume volume = household.volumes().get(uploader.volume());
     if (volume == null || volume.host().equals(replica.getDeviceId())) {
-      return executeLocally(uploader, operation, body);
+      return executeLocally(uploader, operation, body, requester);
     }
     String hostName = household.getDeviceName(volume.host());
     if (operation instanceof Operation.DeleteVersion) {
@@ -94,7 +95,7 @@ public final class UploadService implements AutoCloseable {
     }
     try {
       return forwarder.forwardRequest(
-          volume.host(), new UploadCodec.Request(uploader, operation), body);
+          volume.host(), new UploadCodec.Request(uploader, operation), body, requester);
     } catch (ForwardedCall.StreamException e) {
       throw new HometreeException(
           ErrorCode.OWNER_UNREACHABLE,
@@ -124,7 +125,8 @@ public final class UploadService implements AutoCloseable {
     expiry.close();
   }
 
-  private Reply executeLocally(Uploader uploader, Operation operation, InputStream body)
+  private Reply executeLocally(
+      Uploader uploader, Operation operation, InputStream body, Requester requester)
       throws IOException {
     if (managedVolumes.findDirectory(uploader.volume()) == null) {
       // The scanner may not have seen the drive since it was added or plugged in.
@@ -142,6 +144,6 @@ public final class UploadService implements AutoCloseable {
         .computeIfAbsent(
             uploader.volume(),
             id -> new HostedVolume(new HostContext(id, disk, replica, tree, volumes)))
-        .execute(uploader, operation, body);
+        .execute(uploader, operation, body, requester);
   }
 }

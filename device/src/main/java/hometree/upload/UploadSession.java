@@ -13,16 +13,20 @@ import java.net.ProtocolException;
 import java.time.Duration;
 
 /** The host's side of one upload stream. One thread runs it, and a job sends its heartbeats. */
-final class UploadSession {
+final class UploadSession implements Requester {
   /** Longer than a client may stall at the member that forwards for it. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   /** Closing with unread bytes would reset the connection, and could discard the error. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Later requests for the same paths wait this long for a member that has failed. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(20);
+
   @FunctionalInterface
   interface Host {
-    Reply execute(Uploader uploader, Operation operation, InputStream body) throws IOException;
+    Reply execute(Uploader uploader, Operation operation, InputStream body, Requester requester)
+        throws IOException;
   }
 
   /** The body of the current request. Its first read asks the member to send it. */
@@ -57,6 +61,8 @@ final class UploadSession {
   /** Guarded by this, so that no heartbeat follows an answer. */
   private boolean isBusy;
 
+  private volatile boolean hasEnded;
+
   UploadSession(UploadChannel channel, Host host, Scheduler scheduler) {
     this.channel = channel;
     this.host = host;
@@ -75,7 +81,7 @@ final class UploadSession {
         markBusy();
         try {
           UploadCodec.Request request = UploadCodec.decodeRequest(payload);
-          Reply reply = host.execute(request.uploader(), request.operation(), new Body());
+          Reply reply = host.execute(request.uploader(), request.operation(), new Body(), this);
           sendAnswer(FrameType.REPLY, UploadCodec.encodeReply(reply));
         } catch (HometreeException e) {
           sendAnswer(FrameType.ERROR, Protocol.encodeError(e));
@@ -85,6 +91,30 @@ final class UploadSession {
         }
       }
     }
+  }
+
+  @Override
+  public boolean isConnected() {
+    return !hasEnded;
+  }
+
+  @Override
+  public boolean confirmWaiting() {
+    try {
+      channel.getStream().setReadTimeout(CONFIRMATION_TIMEOUT);
+      channel.sendFrame(FrameType.CONFIRM, new byte[0]);
+      requireType(FrameType.CONFIRM);
+      var _ = channel.readPayload();
+      channel.getStream().setReadTimeout(IDLE_TIMEOUT);
+    } catch (IOException e) {
+      endStream();
+    }
+    return !hasEnded;
+  }
+
+  private void endStream() {
+    hasEnded = true;
+    channel.close();
   }
 
   private void requireType(FrameType expected) throws IOException {
@@ -106,7 +136,7 @@ final class UploadSession {
         heartbeats.signalAfter(UploadChannel.HEARTBEAT_INTERVAL);
       }
     } catch (IOException e) {
-      channel.close();
+      endStream();
     }
   }
 

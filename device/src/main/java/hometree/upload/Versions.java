@@ -6,6 +6,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
+import hometree.tree.column.Names;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -54,10 +55,18 @@ final class Versions {
     return UploadPaths.rebasePath(path, VolumePath.ROOT, ROOT.resolve(FileName.of(id)));
   }
 
-  /** Counts the version {@code id} of {@code path}, if the change has created it. */
+  static boolean isVersionPath(VolumePath path) {
+    return UploadPaths.isBelow(path, ROOT);
+  }
+
+  /** Counts the version {@code id} of {@code path}, if the change has created it. Never fails. */
   synchronized void addUsage(String id, VolumePath path) {
-    usageByDirectory.replaceAll((directory, usage) ->
-        UploadPaths.isBelow(path, directory) ? usage + measureUsage(id, path) : usage);
+    try {
+      usageByDirectory.replaceAll((directory, usage) ->
+          UploadPaths.isBelow(path, directory) ? usage + measureUsage(id, path) : usage);
+    } catch (HometreeException measuredLater) {
+      usageByDirectory.clear();
+    }
     // A deleted ancestor takes the upload directory's files with it.
     usageByDirectory.keySet().removeIf(cached -> UploadPaths.isAtOrBelow(cached, path));
   }
@@ -101,22 +110,28 @@ final class Versions {
   }
 
   /**
-   * Deletes the directories at or below {@code path} that a restoration of {@code id} has emptied.
+   * Deletes the directories of {@code id} on or below {@code path} that hold no file, if it can.
    */
   synchronized void deleteEmptyDirectories(String id, VolumePath path) {
     usageByDirectory.clear();
     List<FileChange> deletions = new ArrayList<>();
-    for (VolumePath entry = path; !entry.isRoot(); entry = entry.getParent()) {
-      deletions.addFirst(new FileChange.Delete(getPath(id, entry.getParent())));
+    try {
+      for (VolumePath entry = resolveSpelling(id, path);
+          !entry.isRoot();
+          entry = entry.getParent()) {
+        deletions.addFirst(new FileChange.Delete(getPath(id, entry.getParent())));
+      }
+      forEachEntry(
+          id,
+          path,
+          (entry, attributes) -> {
+            if (attributes.isDirectory()) {
+              deletions.add(new FileChange.Delete(getPath(id, entry)));
+            }
+          });
+    } catch (HometreeException unreadable) {
+      return;
     }
-    forEachEntry(
-        id,
-        path,
-        (entry, attributes) -> {
-          if (attributes.isDirectory()) {
-            deletions.add(new FileChange.Delete(getPath(id, entry)));
-          }
-        });
     // Those that hold other files of this version fail.
     var _ = disk.applyChanges(deletions.reversed());
   }
@@ -164,9 +179,27 @@ final class Versions {
     VolumePath top = getPath(id, VolumePath.ROOT);
     DiskWalk.forEachEntry(
         disk,
-        getPath(id, path),
+        getPath(id, resolveSpelling(id, path)),
         (entry, attributes) ->
             visitor.accept(UploadPaths.rebasePath(entry, top, VolumePath.ROOT), attributes));
+  }
+
+  /** Paths ignore case, and a version keeps the spelling that its file had. */
+  private VolumePath resolveSpelling(String id, VolumePath requested) {
+    if (requested.isRoot() || disk.readAttributes(getPath(id, requested)) != null) {
+      return requested;
+    }
+    VolumePath parent = resolveSpelling(id, requested.getParent());
+    String folded = Names.foldText(requested.getName().toString());
+    List<FileName> matches = new ArrayList<>();
+    disk.listDirectory(
+        getPath(id, parent),
+        (name, _) -> {
+          if (Names.foldText(name.toString()).equals(folded)) {
+            matches.add(name);
+          }
+        });
+    return parent.resolve(matches.size() == 1 ? matches.getFirst() : requested.getName());
   }
 
   private List<String> listIds() {

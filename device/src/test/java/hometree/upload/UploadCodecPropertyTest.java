@@ -51,7 +51,9 @@ class UploadCodecPropertyTest {
 
   private Operation generateOperation(int round) {
     return switch (round % 8) {
-      case 0 -> new Operation.Offer(List.of(generateFile(), generateFile()), random.nextBoolean());
+      case 0 ->
+          new Operation.Offer(
+              generatePath(), List.of(generateFile(), generateFile()), random.nextBoolean());
       case 1 ->
           new Operation.Write(
               generateFile(),
@@ -59,11 +61,16 @@ class UploadCodecPropertyTest {
               random.nextInt(-1, 9),
               generateId());
       case 2 -> new Operation.CreateDirectory(generatePath(), random.nextBoolean());
-      case 3 -> new Operation.Move(generatePath(), generatePath(), random.nextBoolean());
+      case 3 ->
+          new Operation.Move(generatePath(), generatePath(), random.nextBoolean(), generateId());
       case 4 ->
           new Operation.Copy(
-              generatePath(), generatePath(), random.nextBoolean(), random.nextBoolean());
-      case 5 -> new Operation.Delete(generatePath());
+              generatePath(),
+              generatePath(),
+              random.nextBoolean(),
+              random.nextBoolean(),
+              generateId());
+      case 5 -> new Operation.Delete(generatePath(), Operation.ANY_VERSION);
       case 6 -> new Operation.ListVersions(generatePath(), round, random.nextInt(1000));
       default -> new Operation.RestoreVersion(generatePath(), "é" + round);
     };

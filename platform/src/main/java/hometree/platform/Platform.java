@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,13 @@ public interface Platform {
 
   /** Returns the file system of the volume at the absolute path {@code root}, present or not. */
   VolumeFileSystem openVolume(Path root);
+
+  /** Returns the ctime, which no program can set back, or null if the JDK reports none here. */
+  default @Nullable FileTime readChangeTime(Path file) throws IOException {
+    return file.getFileSystem().supportedFileAttributeViews().contains("unix")
+        ? (FileTime) Files.getAttribute(file, "unix:ctime")
+        : null;
+  }
 
   /** Opens {@code directory} for writing below it. */
   DirectoryHandle openDirectory(Path directory) throws IOException;

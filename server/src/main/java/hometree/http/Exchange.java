@@ -160,9 +160,18 @@ public final class Exchange implements AutoCloseable {
    * arrived.
    */
   public InputStream receiveRequestBody(long maxBytes) throws IOException {
+    return receiveRequestBody(Request.asInputStream(request), maxBytes);
+  }
+
+  /** As {@link #receiveRequestBody(long)}, for a {@code body} that wraps the request's. */
+  public InputStream receiveRequestBody(InputStream body, long maxBytes) throws IOException {
     spool = new BodySpool(spoolDirectory);
-    spool.receiveBody(Request.asInputStream(request), maxBytes);
+    spool.receiveBody(body, maxBytes);
     return spool.openBody();
+  }
+
+  ClientConnection createClientConnection() {
+    return new ClientConnection(request, response);
   }
 
   /** Returns the request body as it arrives. It fails if the client sends less than it stated. */

@@ -19,6 +19,17 @@ public record Grant(List<String> folderIds, boolean isReadOnly, @Nullable Upload
 
   public static final Grant OWNER = new Grant(List.of(), false, UploadGrant.EVERYWHERE);
 
+  /** Returns whether this equals {@code earlier}, or differs only by a higher quota. */
+  public boolean continuesGrant(Grant earlier) {
+    return equals(earlier)
+        || (upload != null
+            && earlier.upload() != null
+            && upload.quotaBytes() > earlier.upload().quotaBytes()
+            && upload.directoryId().equals(earlier.upload().directoryId())
+            && folderIds.equals(earlier.folderIds())
+            && isReadOnly == earlier.isReadOnly());
+  }
+
   public boolean isScoped() {
     return !folderIds.isEmpty();
   }

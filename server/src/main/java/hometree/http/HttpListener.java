@@ -125,11 +125,6 @@ public final class HttpListener implements AutoCloseable {
     return connector.getLocalPort();
   }
 
-  /** Aborts every open connection, including responses in progress. */
-  public void closeConnections() {
-    connector.getConnectedEndPoints().forEach(EndPoint::close);
-  }
-
   @Override
   public void close() {
     LifeCycle.stop(server);

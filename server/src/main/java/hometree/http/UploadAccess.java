@@ -12,14 +12,17 @@ import hometree.scan.record.Records;
 import hometree.scan.volume.ManagedFlag;
 import hometree.tree.Entry;
 import hometree.tree.TreeReader;
+import hometree.tree.column.Names;
 import hometree.tree.name.EntryNames;
 import hometree.tree.name.TreePaths;
 import hometree.upload.Operation;
 import hometree.upload.Outcome;
 import hometree.upload.Reply;
+import hometree.upload.Requester;
 import hometree.upload.Uploader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,12 +45,14 @@ public final class UploadAccess {
 
   private final Node node;
   private final TreeReader view;
+  private final Requester requester;
   private final @Nullable UploadGrant grant;
   private final Map<String, Target> parentTargets = new HashMap<>();
 
   public UploadAccess(Node node, Exchange exchange) {
     this.node = node;
     view = exchange.openTree(node.getTree());
+    requester = exchange.createClientConnection();
     grant = exchange.getGrant().upload();
   }
 
@@ -131,6 +136,27 @@ public final class UploadAccess {
         : null;
   }
 
+  /**
+   * Returns the path of {@code target} with the letter case that {@code treePath}, which leads to
+   * it, has below the client's directory.
+   */
+  public static VolumePath applySpelling(Target target, String treePath) {
+    List<String> requested = TreePaths.splitPath(treePath);
+    List<FileName> names = target.path().getNames();
+    VolumePath path = target.uploader().directory();
+    for (int index = path.getNames().size(); index < names.size(); index++) {
+      String listed = names.get(index).toString();
+      String text = requested.get(requested.size() - names.size() + index);
+      // Clients change the Unicode form of the names that they are given.
+      boolean isOtherCase =
+          Names.foldText(text).equals(Names.foldText(listed))
+              && !Normalizer.normalize(text, Normalizer.Form.NFC)
+                  .equals(Normalizer.normalize(listed, Normalizer.Form.NFC));
+      path = path.resolve(isOtherCase ? FileName.of(text) : names.get(index));
+    }
+    return path;
+  }
+
   public String describeRefusal(String treePath) {
     String remedy;
     if (grant == null) {
@@ -169,6 +195,8 @@ public final class UploadAccess {
   }
 
   public Reply execute(Target target, Operation operation) throws IOException {
+    // This reads an unexpected body, which would otherwise delay the host's other requests.
+    var _ = requester.isConnected();
     return execute(target, operation, InputStream.nullInputStream());
   }
 
@@ -176,7 +204,7 @@ public final class UploadAccess {
    * Returns the host's reply once this device shows it, so that the response's session covers it.
    */
   public Reply execute(Target target, Operation operation, InputStream body) throws IOException {
-    Reply reply = node.getUploadService().execute(target.uploader(), operation, body);
+    Reply reply = node.getUploadService().execute(target.uploader(), operation, body, requester);
     int waitCount = 0;
     for (Id revision : reply.revisions()) {
       while (!node.getReplica().getSnapshot().covers(revision)) {

@@ -1,6 +1,5 @@
 package hometree.webdav;
 
-import hometree.http.ContentSender;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.HeaderException;
@@ -8,10 +7,12 @@ import hometree.http.Json;
 import hometree.http.Route;
 import hometree.http.UploadAccess;
 import hometree.http.UploadAccess.Target;
+import hometree.http.VerifiedBodies;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.node.Node;
+import hometree.scan.disk.VolumePath;
 import hometree.tree.Entry;
 import hometree.upload.FileOffer;
 import hometree.upload.Operation;
@@ -24,11 +25,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
-import org.jspecify.annotations.Nullable;
 
 /** The methods of RFC 4918 that change files, for clients that may upload, and form uploads. */
 public final class WebDavWriteEndpoints implements Endpoints {
   static final String WRITE_METHODS = "PUT, POST, MKCOL, MOVE, COPY, DELETE";
+
+  /** A form with a digest waits on this device's disk, since its files are stored one by one. */
+  private static final long MAX_VERIFIED_FORM_BYTES = 4L << 30;
 
   private final Node node;
 
@@ -71,20 +74,18 @@ public final class WebDavWriteEndpoints implements Endpoints {
     Long modifiedMillis = WriteHeaders.parseMtime(exchange.findHeader("X-OC-Mtime"));
     FileOffer file =
         new FileOffer(
-            target.path(),
-            Math.min(exchange.getRequestLength(), FileOffer.MAX_SIZE),
+            UploadAccess.applySpelling(target, path),
+            Math.min(getStatedLength(exchange), FileOffer.MAX_SIZE),
             modifiedMillis == null ? System.currentTimeMillis() : modifiedMillis,
             null);
     Operation write =
         new Operation.Write(
             file,
-            "*".equals(exchange.findHeader("If-None-Match"))
-                ? OnConflict.REFUSE
-                : OnConflict.REPLACE,
+            WriteConditions.forbidsExisting(exchange) ? OnConflict.REFUSE : OnConflict.REPLACE,
             Operation.Write.WHOLE_FILE,
-            checkIfMatch(exchange, existing));
+            WriteConditions.checkConditions(exchange, existing));
     InputStream body =
-        WriteHeaders.verifyChecksums(exchange::findHeader, exchange.openRequestBody());
+        VerifiedBodies.verifyBody(exchange::findListHeader, exchange.openRequestBody());
     Reply reply = access.execute(target, write, body);
     if (exchange.findHeader("X-OC-Mtime") != null) {
       // An app takes the upload for failed without this, also if its own value was invalid.
@@ -97,8 +98,7 @@ public final class WebDavWriteEndpoints implements Endpoints {
   private void receiveForm(Exchange exchange) throws IOException {
     UploadAccess access = new UploadAccess(node, exchange);
     Target directory = resolveTarget(exchange, access, getTreePath(exchange));
-    FormParts parts =
-        new FormParts(exchange.findHeader("Content-Type"), exchange.openRequestBody());
+    FormParts parts = new FormParts(exchange.findHeader("Content-Type"), openForm(exchange));
     List<String> paths = new ArrayList<>();
     for (String name; (name = parts.readNextFileName()) != null; ) {
       Target target = directory.resolve(name);
@@ -106,7 +106,7 @@ public final class WebDavWriteEndpoints implements Endpoints {
           new FileOffer(target.path(), FileOffer.UNKNOWN_SIZE, System.currentTimeMillis(), null);
       Operation write =
           new Operation.Write(file, OnConflict.ADD_SUFFIX, Operation.Write.WHOLE_FILE, Id.NONE);
-      Outcome outcome = access.execute(target, write, parts).outcomes().getFirst();
+      Outcome outcome = access.execute(target, write, parts.openFile()).outcomes().getFirst();
       paths.add(access.formatListedPath(target, outcome));
     }
     if (paths.isEmpty()) {
@@ -114,6 +114,31 @@ public final class WebDavWriteEndpoints implements Endpoints {
           ErrorCode.INVALID_REQUEST, "the form has no file; give one of its fields the type File");
     }
     exchange.sendJson(json -> Json.writeStrings(json, "paths", paths));
+  }
+
+  private static InputStream openForm(Exchange exchange) throws IOException {
+    InputStream body =
+        VerifiedBodies.verifyBody(exchange::findListHeader, exchange.openRequestBody());
+    if (!VerifiedBodies.hasStatement(exchange::findListHeader)) {
+      return body;
+    }
+    InputStream verified =
+        getStatedLength(exchange) > MAX_VERIFIED_FORM_BYTES
+            ? null
+            : exchange.receiveRequestBody(body, MAX_VERIFIED_FORM_BYTES);
+    if (verified == null || body.read() >= 0) {
+      throw new HometreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a form with a digest has at most %d bytes; send each file with PUT"
+              .formatted(MAX_VERIFIED_FORM_BYTES));
+    }
+    return verified;
+  }
+
+  private static long getStatedLength(Exchange exchange) {
+    return exchange.getRequestLength() >= 0
+        ? exchange.getRequestLength()
+        : VerifiedBodies.parseExpectedLength(exchange::findListHeader);
   }
 
   private void createCollection(Exchange exchange) throws IOException {
@@ -139,24 +164,26 @@ public final class WebDavWriteEndpoints implements Endpoints {
     UploadAccess access = new UploadAccess(node, exchange);
     String sourcePath = getTreePath(exchange);
     Target source = resolveTarget(exchange, access, sourcePath);
-    checkIfMatch(exchange, access.getView().find(sourcePath));
+    Id version = WriteConditions.checkConditions(exchange, access.getView().find(sourcePath));
     List<String> names = WriteHeaders.parseDestination(exchange.findHeader("Destination"));
-    Target target = access.resolveTarget(WebDavEndpoints.formatTreePath(names));
+    String targetPath = WebDavEndpoints.formatTreePath(names);
+    Target target = access.resolveTarget(targetPath);
     if (!target.uploader().equals(source.uploader())) {
       throw new HometreeException(
           ErrorCode.FORBIDDEN,
           "the destination is on another volume; upload the file there instead");
     }
-    if (target.equals(source)) {
+    VolumePath path = UploadAccess.applySpelling(target, targetPath);
+    if (target.equals(source) && !path.isRoot()) {
       // The tree finds the source under every spelling of its name.
-      target = new Target(source.uploader(), source.path().getParent()).resolve(names.getLast());
+      path = new Target(source.uploader(), path.getParent()).resolve(names.getLast()).path();
     }
     boolean replaces = !"F".equalsIgnoreCase(exchange.findHeader("Overwrite"));
     Operation operation =
         isMove
-            ? new Operation.Move(source.path(), target.path(), replaces)
+            ? new Operation.Move(source.path(), path, replaces, version)
             : new Operation.Copy(
-                source.path(), target.path(), replaces, !"0".equals(exchange.findHeader("Depth")));
+                source.path(), path, replaces, !"0".equals(exchange.findHeader("Depth")), version);
     sendStatus(exchange, access.execute(source, operation));
   }
 
@@ -164,23 +191,15 @@ public final class WebDavWriteEndpoints implements Endpoints {
     UploadAccess access = new UploadAccess(node, exchange);
     String path = getTreePath(exchange);
     Target target = resolveTarget(exchange, access, path);
-    checkIfMatch(exchange, access.getView().find(path));
-    sendStatus(exchange, access.execute(target, new Operation.Delete(target.path())));
-  }
-
-  /** Returns the content version that the host must still have, or NONE. */
-  private static Id checkIfMatch(Exchange exchange, @Nullable Entry existing) {
-    String tags = exchange.findListHeader("If-Match");
-    if (tags == null || (existing != null && tags.strip().equals("*"))) {
-      return Id.NONE;
-    }
-    if (existing == null
-        || !tags.contains(ContentSender.formatEntityTag(existing.contentVersion()))) {
+    if (!UploadAccess.applySpelling(target, path).equals(target.path())) {
+      // A sync program deletes the former spelling of what it has just uploaded.
       throw new HometreeException(
-          ErrorCode.PRECONDITION_FAILED,
-          "the file does not have the entity tag that If-Match names");
+          ErrorCode.NOT_FOUND,
+          "%s does not exist in this letter case; a DELETE needs the listed spelling"
+              .formatted(path));
     }
-    return existing.contentVersion();
+    Id version = WriteConditions.checkConditions(exchange, access.getView().find(path));
+    sendStatus(exchange, access.execute(target, new Operation.Delete(target.path(), version)));
   }
 
   /**

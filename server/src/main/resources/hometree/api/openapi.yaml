@@ -796,7 +796,7 @@ paths:
               type: object
               required: [files]
               properties:
-                skip_known_media: { type: boolean, default: false, description: "A known photo or video is `unchanged` wherever it is, instead of being copied to its name" }
+                skip_known_media: { type: boolean, default: false, description: "A known photo or video is `unchanged` anywhere below `directory` or a phone's upload directory, except in a trash, instead of being copied to its name" }
                 files:
                   type: array
                   maxItems: 1000

@@ -115,6 +115,32 @@ class UploadApiTest extends UploadFixture {
   }
 
   @Test
+  void photoInATrashOrOutsideTheDirectoryIsCopied() {
+    for (String other : List.of(VOLUME + "/elsewhere", directory + "/%23recycle")) {
+      String content = LARGE + other;
+      client.send("PUT", "/v1/uploads?name=a.jpg&directory=" + other, content).requireJson();
+      JsonNode result = offerFile("a.jpg", content, true, true);
+
+      assertThat(result.path("status").asText()).isEqualTo("created");
+      assertThat(result.path("path").asText()).startsWith(directory + "/a");
+    }
+  }
+
+  @Test
+  void credentialIsRefusedUntilTheHostIncludesIt() throws IOException {
+    for (String name : List.of("id_ed25519", "home/.aws/credentials", "Chrome Passwords.csv")) {
+      assertThat(putFile(name, "secret", "").assertProblem(400, "invalid_path"))
+          .contains("credential", ".hometreeignore");
+    }
+    client.send("PUT", "/dav" + directory + "/.env", "secret").assertProblem(400, "invalid_path");
+    assertNothingStored();
+
+    Files.writeString(volumeRoot.resolve(".hometreeignore"), "!id_ed25519\n");
+    waitUntil("the line applies", () -> putFile("id_ed25519", "secret", "").getStatus() == 200);
+    putFile("id_rsa", "secret", "").assertProblem(400, "invalid_path");
+  }
+
+  @Test
   void fileThatWasChangedOnTheHostDoesNotCountAsKnown() throws IOException {
     String content = LARGE + "changed later";
     putFile("a.jpg", content, "").requireJson();

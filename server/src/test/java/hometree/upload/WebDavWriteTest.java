@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.api.TestClient;
+import hometree.api.TestDevice;
 import hometree.api.access.Credential;
 import hometree.testing.RequiresPrograms;
+import hometree.testing.Waiting;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -15,6 +18,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class WebDavWriteTest extends UploadFixture {
@@ -231,6 +237,138 @@ class WebDavWriteTest extends UploadFixture {
   }
 
   @Test
+  void everyStatedDigestAndLengthIsCheckedAndNoCodingIsStored() {
+    Map.of(
+            "OC-Checksum: ADLER32:790078", 400,
+            "OC-Checksum: ADLER32:790079 MD5:00", 400,
+            "OC-Checksum: CRC99:00", 400,
+            "Content-Digest: sha-512=:AAAA:", 400,
+            "Digest: SHA-256=AAAA", 400,
+            "X-Expected-Entity-Length: 2", 400,
+            "Content-Encoding: gzip", 415)
+        .forEach((line, status) -> {
+          TestClient sender = client.withHeader(line.split(": ", 2)[0], line.split(": ", 2)[1]);
+          for (String url : List.of(getUrl("a"), "/v1/uploads?name=a&directory=" + directory)) {
+            assertThat(sender.send("PUT", url, "x").getStatus()).as(line).isEqualTo(status);
+          }
+          assertThat(postForm(sender, formatPart("filename=a", "x"), formatPart("filename=b", "y")))
+              .as(line)
+              .isEqualTo(status);
+          assertThat(postForm(client, formatPart("filename=a\r\n" + line, "x")))
+              .as(line)
+              .isEqualTo(status);
+        });
+    assertNothingStored();
+
+    TestClient sender =
+        client
+            .withHeader("OC-Checksum", "ADLER32:790079 SHA256:" + computeDigest("x"))
+            .withHeader("X-Expected-Entity-Length", "1");
+    assertThat(sender.send("PUT", getUrl("a"), "x").getStatus()).isEqualTo(201);
+    String part = formatPart("filename=b", "y");
+    String digest = "SHA256:" + computeDigest(part + "--B--\r\n");
+    assertThat(postForm(client.withHeader("OC-Checksum", digest), part)).isEqualTo(200);
+    assertThat(listNames(directory)).containsExactly("a", "b");
+  }
+
+  @Test
+  void formStoresTheFilesOfANestedPartAndRefusesContentWithoutAName() {
+    for (String header : List.of("x=y\r\nContent-Type: image/jpeg", "filename=\"d/\"")) {
+      assertThat(postForm(client, formatPart(header, "x"), formatPart("filename=a", "y")))
+          .isEqualTo(400);
+    }
+    assertNothingStored();
+
+    String files =
+        (formatPart("filename=a", "first") + formatPart("filename=b", "second") + "--B--\r\n")
+            .replace("--B", "--C");
+    assertThat(
+            postForm(
+                client,
+                formatPart("x=y\r\nContent-Type: multipart/mixed; boundary=C", files),
+                formatPart("filename=\"\"\r\nContent-Type: application/octet-stream", ""),
+                formatPart("filename=c", "third")))
+        .isEqualTo(200);
+    assertThat(listNames(directory)).containsExactly("a", "b", "c");
+    assertThat(disk.resolve("b")).hasContent("second");
+  }
+
+  @Test
+  void conditionFailsAfterAnEditOnTheHostAndForEachHeader() throws IOException {
+    for (String method : List.of("PUT", "DELETE", "MOVE", "COPY")) {
+      client.withHeader("X-OC-Mtime", "1563105600").send("PUT", getUrl(method), "first");
+      String tag = client.get(getUrl(method)).getHeader("ETag");
+      TestClient sender = client.withHeader("Destination", getUrl("other"));
+      for (TestClient conditional :
+          List.of(
+              sender.withHeader("If-None-Match", tag),
+              sender.withHeader("If-Unmodified-Since", "Sun, 14 Jul 2019 11:59:59 GMT"))) {
+        conditional.send(method, getUrl(method), "").assertProblem(412, "precondition_failed");
+      }
+      // No notification reports a write through another link.
+      Path link = Files.createLink(temporary.resolve(method), disk.resolve(method));
+      tag = client.get(getUrl(method)).getHeader("ETag");
+      Files.writeString(link, "edited on the host");
+      sender
+          .withHeader("If-Match", tag)
+          .send(method, getUrl(method), "")
+          .assertProblem(412, "precondition_failed");
+      assertThat(disk.resolve(method)).hasContent("edited on the host");
+    }
+  }
+
+  @Test
+  void writeAdoptsItsSpellingAndDeletionNeedsTheListedOne() {
+    String id = putFile("trip/IMG.JPG", "first", "").requireJson().path("id").asText();
+    assertThat(client.send("PUT", getUrl("Trip/IMG.jpg"), "second").getStatus()).isEqualTo(204);
+    for (String former : List.of("trip/IMG.JPG", "trip/IMG.jpg", "trip")) {
+      client.send("DELETE", getUrl(former), "").assertProblem(404, "not_found");
+    }
+    assertThat(client.get("/v1/stat?id=" + id).requireJson().path("path").asText())
+        .isEqualTo(directory + "/Trip/IMG.jpg");
+
+    client.send("PUT", getUrl("part"), "third");
+    assertThat(transferEntry("MOVE", "part", "Trip/img.jpg")).isEqualTo(204);
+    assertThat(transferEntry("COPY", "Trip/img.jpg", "Trip/IMG.jpg")).isEqualTo(403);
+    assertThat(listNames(directory + "/Trip")).containsExactly("img.jpg");
+    assertThat(disk.resolve("Trip/img.jpg")).hasContent("third");
+    assertThat(client.send("DELETE", getUrl("Trip/img.jpg"), "").getStatus()).isEqualTo(204);
+  }
+
+  @Test
+  void moveWhoseConnectionEndsWhileTheHostIsBlockedIsNotStarted() throws Exception {
+    putFile("a", "first", "").requireJson();
+    CompletableFuture<Boolean> isBlocked = new CompletableFuture<>();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      try {
+        threads.execute(
+            () -> nas.node().getReplica().write(_ -> isBlocked.complete(true) && release.join()));
+        isBlocked.join();
+        threads.execute(() -> putFile("blocked", "text", ""));
+        Waiting.waitUntil(
+            "the upload holds the volume", () -> Files.exists(disk.resolve("blocked")));
+        for (TestDevice device : List.of(nas, laptop)) {
+          try (Socket socket = device.openSocket()) {
+            String request =
+                "MOVE %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nDestination: %s\r\n\r\n"
+                    .formatted(getUrl("a"), device.server().getToken(), getUrl("b"));
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            Thread.sleep(UploadChannel.HEARTBEAT_INTERVAL);
+          }
+        }
+        // One heartbeat tells the member, and two more tell the host.
+        Thread.sleep(UploadChannel.HEARTBEAT_INTERVAL.multipliedBy(10));
+      } finally {
+        release.complete(true);
+      }
+    }
+    // This waits for both moves.
+    assertThat(client.send("DELETE", getUrl("b"), "").getStatus()).isEqualTo(404);
+    assertThat(disk.resolve("a")).hasContent("first");
+  }
+
+  @Test
   void readOnlyPasswordStillOnlyReads() {
     putFile("a.txt", "content", "").requireJson();
     TestClient reader =
@@ -247,6 +385,18 @@ class WebDavWriteTest extends UploadFixture {
 
   private String getUrl(String name) {
     return "/dav" + directory + "/" + name;
+  }
+
+  private static String formatPart(String parameters, String content) {
+    return "--B\r\nContent-Disposition: form-data; name=f; %s\r\n\r\n%s\r\n"
+        .formatted(parameters, content);
+  }
+
+  private int postForm(TestClient sender, String... parts) {
+    return sender
+        .withHeader("Content-Type", "multipart/form-data; boundary=B")
+        .send("POST", getUrl(""), String.join("", parts) + "--B--\r\n")
+        .getStatus();
   }
 
   private int transferEntry(String method, String source, String target) {

@@ -93,7 +93,7 @@ class WriteParsersPropertyTest {
             "multipart/form-data; boundary=" + BOUNDARY,
             new ByteArrayInputStream(form.getBytes(ISO_8859_1)));
     while (parts.readNextFileName() != null) {
-      files.add(new String(parts.readAllBytes(), ISO_8859_1));
+      files.add(new String(parts.openFile().readAllBytes(), ISO_8859_1));
     }
   }
 }

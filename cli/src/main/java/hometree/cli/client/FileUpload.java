@@ -6,6 +6,7 @@ import hometree.cli.output.CommandException;
 import hometree.cli.output.Json;
 import hometree.model.ErrorCode;
 import hometree.model.Sha256;
+import hometree.platform.Platform;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -75,9 +77,10 @@ public final class FileUpload {
 
   public void computeDigest() {
     if (sha256 == null) {
+      FileTime changeTime = readChangeTime();
       MessageDigest digest = Sha256.createDigest();
       hashRange(digest, 0, getSize());
-      finishDigest(digest);
+      finishDigest(digest, changeTime);
     }
   }
 
@@ -104,6 +107,7 @@ public final class FileUpload {
   /** Returns null if the host has not kept a part. */
   private @Nullable JsonNode sendParts(
       ApiClient client, String directory, long offset, LongConsumer onProgress) {
+    FileTime changeTime = readChangeTime();
     MessageDigest digest = Sha256.createDigest();
     hashRange(digest, 0, offset);
     onProgress.accept(offset);
@@ -117,7 +121,7 @@ public final class FileUpload {
       }
     }
     hashRange(digest, lastOffset, getSize());
-    finishDigest(digest);
+    finishDigest(digest, changeTime);
     return client.sendRequest(
         createRequest(directory, lastOffset, getSize(), null, onProgress)
             .withParameter("offset", lastOffset));
@@ -158,18 +162,42 @@ public final class FileUpload {
     }
   }
 
-  /** A file that was written meanwhile would be stored as a mix of two versions. */
-  private void finishDigest(MessageDigest digest) {
+  private @Nullable FileTime readChangeTime() {
+    try {
+      return Platform.detectPlatform().readChangeTime(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Without a ctime, only a second pass shows a write that has kept the size and the mtime. */
+  private boolean isUnchanged(byte[] digestValue, @Nullable FileTime changeTime) {
+    if (changeTime != null) {
+      return changeTime.equals(readChangeTime());
+    }
+    MessageDigest second = Sha256.createDigest();
+    hashRange(second, 0, getSize());
+    return MessageDigest.isEqual(digestValue, second.digest());
+  }
+
+  /**
+   * A file that was written meanwhile would be stored as a mix of two versions.
+   *
+   * @param changeTime from before the first byte was read
+   */
+  private void finishDigest(MessageDigest digest, @Nullable FileTime changeTime) {
+    byte[] digestValue = digest.digest();
     try {
       BasicFileAttributes current = Files.readAttributes(file, BasicFileAttributes.class);
       if (current.size() != getSize()
-          || !current.lastModifiedTime().equals(attributes.lastModifiedTime())) {
+          || !current.lastModifiedTime().equals(attributes.lastModifiedTime())
+          || !isUnchanged(digestValue, changeTime)) {
         throw createChangeFailure();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    sha256 = HexFormat.of().formatHex(digest.digest());
+    sha256 = HexFormat.of().formatHex(digestValue);
   }
 
   /** Throws {@link IOException} if {@code output} fails. */

@@ -3,8 +3,11 @@ package hometree.cli.command;
 import hometree.cli.client.FileUpload;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
-import hometree.node.StateDirectory;
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.ignore.DirectoryTraits;
+import hometree.scan.ignore.PathClasses;
+import hometree.tree.column.Names;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,6 +17,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Collects the files that {@code put} uploads, and reports those that it leaves out. */
@@ -57,7 +62,7 @@ final class LocalSources {
       files.add(new FileUpload(path, name, attributes));
     } else if (!attributes.isDirectory()) {
       reportSkipped(path, attributes.isSymbolicLink() ? "a symbolic link" : "not a regular file");
-    } else if (StateDirectory.isInitialized(path)) {
+    } else if (isStateDirectory(path)) {
       reportSkipped(path, "a state directory of hometree, with its keys");
     } else if (!path.endsWith(VolumeFileSystem.MARKER_DIRECTORY)) {
       addChildren(path, name);
@@ -74,12 +79,22 @@ final class LocalSources {
     if (children.isEmpty()) {
       emptyDirectories.add(name);
     }
+    Set<FileName> signatureNames =
+        children.stream()
+            .map(LocalSources::getName)
+            .filter(DirectoryTraits.SIGNATURE_NAMES::contains)
+            .collect(Collectors.toSet());
+    Path realDirectory = directory.toRealPath();
     for (Path child : children) {
       try {
-        addEntry(
-            child,
-            name + "/" + requireTextName(child),
-            Files.readAttributes(child, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS));
+        String childName = requireTextName(child);
+        BasicFileAttributes attributes =
+            Files.readAttributes(child, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        if (isCredential(realDirectory.resolve(childName), attributes, signatureNames)) {
+          throw new IOException(
+              "it may hold credentials, which every device could then read; to upload it, give it as an argument");
+        }
+        addEntry(child, name + "/" + childName, attributes);
       } catch (IOException e) {
         failedCount++;
         context
@@ -87,6 +102,29 @@ final class LocalSources {
             .printError("cannot upload " + child + ": " + Formats.formatIoFailure(e));
       }
     }
+  }
+
+  private static boolean isStateDirectory(Path directory) {
+    try {
+      Path file = directory.resolve("format");
+      return Files.isRegularFile(file)
+          && DirectoryTraits.isStateFile(getName(file), () -> Files.newInputStream(file));
+    } catch (IOException reportedForTheFile) {
+      return false;
+    }
+  }
+
+  private static boolean isCredential(
+      Path path, BasicFileAttributes attributes, Set<FileName> siblingNames) {
+    List<String> names = new ArrayList<>();
+    path.forEach(name -> names.add(Names.foldText(name.toString())));
+    return (attributes.isRegularFile() || attributes.isDirectory())
+        && !path.endsWith(VolumeFileSystem.MARKER_DIRECTORY)
+        && PathClasses.isPrivateEntry(names, attributes.isDirectory(), siblingNames);
+  }
+
+  private static FileName getName(Path path) {
+    return FileName.of(String.valueOf(path.getFileName()));
   }
 
   private static String requireTextName(Path path) throws IOException {

@@ -11,7 +11,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,25 @@ class PutCommandTest {
         .contains("é (2).txt", "control character", "Added 1 file ");
     assertThat(disk.resolve("inbox/trip/day 1/é.txt")).hasContent("first");
     assertThat(disk.resolve("inbox/trip/day 1/é (2).txt")).hasContent("other");
+  }
+
+  @Test
+  void onlyCredentialsAreLeftOutOfADirectoryAndThatIsAFailure() throws IOException {
+    List<String> ordinary =
+        List.of("thesis/format/style.sty", "paper/format", "photos/.picasa.ini", "old/notes.txt");
+    List<String> secret =
+        List.of("old/.ssh/config", "old/.s3cfg", "id_rsa", "app/prefs.js", "app/cookies.sqlite");
+    for (String name : Stream.concat(ordinary.stream(), secret.stream()).toList()) {
+      Files.createDirectories(source.resolve(name).getParent());
+      Files.writeString(source.resolve(name), name);
+    }
+
+    assertThat(runCommand(1, "put", source.toString(), INBOX))
+        .contains("Added 4 files", ".ssh: it may hold credentials", "id_rsa: it may hold");
+    assertThat(ordinary).allMatch(name -> Files.exists(disk.resolve("inbox/trip/" + name)));
+    runCommand(0, "put", source.resolve("old/.s3cfg").toString(), INBOX);
+    assertThat(runCommand(1, "put", source.resolve("id_rsa").toString(), INBOX))
+        .contains("\"!id_rsa\"");
   }
 
   @Test

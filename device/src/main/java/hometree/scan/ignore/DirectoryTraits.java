@@ -9,6 +9,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
@@ -76,6 +77,38 @@ public record DirectoryTraits(
           .flatMap(List::stream)
           .collect(toUnmodifiableSet());
 
+  /** Opens a file for reading. */
+  @FunctionalInterface
+  public interface ContentOpener {
+    InputStream openContent() throws IOException;
+  }
+
+  /**
+   * Returns whether a file with this name and content is a state directory's signature or token.
+   */
+  public static boolean isStateFile(FileName name, ContentOpener opener) throws IOException {
+    // A file system that ignores case finds the format file under any spelling.
+    boolean isFormat = name.toString().equalsIgnoreCase(STATE_FORMAT_FILE.toString());
+    if (!isFormat && !isApiAddressName(name)) {
+      return false;
+    }
+    try (InputStream content = opener.openContent()) {
+      String start = new String(content.readNBytes(MAX_SIGNATURE_BYTES), UTF_8);
+      return (isFormat ? STATE_FORMAT : API_ADDRESS).matcher(start).lookingAt();
+    }
+  }
+
+  /** As {@link #isHome}, for a directory that is known to have {@code names}. */
+  static boolean isHomeListing(Set<FileName> names) {
+    return HOME_NAMES.stream().anyMatch(names::contains);
+  }
+
+  /** As {@link #holdsApplicationState}, for a directory that is known to have {@code names}. */
+  static boolean isApplicationListing(String foldedName, Set<FileName> names) {
+    return PROFILE_NAMES.stream().filter(names::contains).count() > 1
+        || SYSTEM_NAMES.getOrDefault(foldedName, List.of()).stream().anyMatch(names::contains);
+  }
+
   boolean isStateDirectory() {
     return hasSignature(STATE_FORMAT_FILE, STATE_FORMAT) || countCandidates(STATE_NAMES) > 1;
   }
@@ -84,10 +117,13 @@ public record DirectoryTraits(
    * Recognises {@code api.json} and copies such as {@code api.json.~1~} or {@code api (1).json}.
    */
   boolean holdsApiAddress(FileName name) {
+    return isApiAddressName(name) && startsWithSignature(name, API_ADDRESS);
+  }
+
+  private static boolean isApiAddressName(FileName name) {
     return name.bytes()[0] == API_ADDRESS_PREFIX.charAt(0)
         && name.toString().startsWith(API_ADDRESS_PREFIX)
-        && name.toString().contains(".json")
-        && startsWithSignature(name, API_ADDRESS);
+        && name.toString().contains(".json");
   }
 
   /** Follows the Cache Directory Tagging Specification. */

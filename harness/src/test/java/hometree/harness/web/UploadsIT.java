@@ -79,6 +79,25 @@ class UploadsIT extends WebPageFixture {
   }
 
   @Test
+  void restartOfThePagesDeviceNamesTheUnfinishedUpload() throws IOException {
+    Path video = writePickedFile("interrupted.mov", 2_000_000);
+    browser.openPath(VOLUME);
+    browser.evaluateScript("return sessionStorage.stallsParts = 'true'");
+    pickFiles(video.toString());
+    browser.waitForText("#uploads", "Uploading 1 file");
+    browser.evaluateScript("return sessionStorage.stallsParts = 'true'");
+
+    int port = Integer.parseInt((String) browser.evaluateScript("return location.port"));
+    laptop.stop();
+    laptop.start(port);
+    browser.waitForText("#uploads", "1 file not uploaded", "interrupted.mov", "pick it again");
+    browser.evaluateScript("return delete sessionStorage.stallsParts");
+    pickFiles(video.toString());
+    browser.waitForText("#uploads", "1 file added");
+    browser.waitForExpression("!document.getElementById('uploads').innerText.includes('not up')");
+  }
+
+  @Test
   void droppedFileIsUploadedAndItsDeletionCanBeUndone() {
     browser.openPath(VOLUME);
     browser.waitForExpression("!document.getElementById('upload-button').hidden");

@@ -10,11 +10,14 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ public final class RequestGuard {
   private final HostPolicy hostPolicy;
   private final Supplier<List<Credential>> credentials;
   private final @Nullable Visitors visitors;
+  private final Map<Request, Credential> runningRequests = new ConcurrentHashMap<>();
   private @Nullable LocalAccounts accounts;
   private @Nullable BrowserOrigin browserOrigin;
 
@@ -136,7 +140,35 @@ public final class RequestGuard {
     }
     GrantPolicy.authorizeRoute(credential.grant(), route);
     request.setAttribute(Exchange.TOKEN_ATTRIBUTE, credential.token());
+    if (visitors != null && runningRequests.put(request, credential) == null) {
+      Request.addCompletionListener(request, _ -> runningRequests.remove(request));
+    }
     return credential.grant();
+  }
+
+  /**
+   * Closes the connection of each running request of a paired client whose credential has ended, or
+   * has changed in more than a higher quota.
+   */
+  public void abortOutdatedRequests() {
+    runningRequests.forEach((request, credential) -> {
+      if (!isCurrent(credential)) {
+        request
+            .getConnectionMetaData()
+            .getConnection()
+            .getEndPoint()
+            .close(new EofException("the client's grant has changed"));
+      }
+    });
+  }
+
+  private boolean isCurrent(Credential used) {
+    try {
+      Credential current = findTokenCredential(used.token());
+      return current.role() == used.role() && current.grant().continuesGrant(used.grant());
+    } catch (HometreeException listenerDisabled) {
+      return false;
+    }
   }
 
   /** Tells a page whose token was revoked from one that has only lost its cookie; see RFC 6750. */
@@ -156,15 +188,18 @@ public final class RequestGuard {
 
   private Credential authenticateClient(Request request, boolean allowsBasic) {
     String token = findToken(request, allowsBasic);
-    if (token != null && visitors != null && token.startsWith(Visitors.TOKEN_PREFIX)) {
+    return token == null
+        ? findCredential(credential -> hasCookie(request, credential))
+        : findTokenCredential(token);
+  }
+
+  private Credential findTokenCredential(String token) {
+    if (visitors != null && token.startsWith(Visitors.TOKEN_PREFIX)) {
       // The list throws while the listener is being disabled.
       var _ = credentials.get();
       return Objects.requireNonNullElse(visitors.findCredential(token), Credential.ANONYMOUS);
     }
-    if (token != null) {
-      return findCredential(credential -> Credential.isSameSecret(token, credential.token()));
-    }
-    return findCredential(credential -> hasCookie(request, credential));
+    return findCredential(credential -> Credential.isSameSecret(token, credential.token()));
   }
 
   private Credential findCredential(Predicate<Credential> isPresented) {

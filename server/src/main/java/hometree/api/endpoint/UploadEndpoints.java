@@ -10,6 +10,7 @@ import hometree.http.Route;
 import hometree.http.UploadAccess;
 import hometree.http.UploadAccess.Target;
 import hometree.http.UploadGrant;
+import hometree.http.VerifiedBodies;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -19,6 +20,7 @@ import hometree.upload.Operation;
 import hometree.upload.Outcome;
 import hometree.upload.Uploader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -96,7 +98,9 @@ public final class UploadEndpoints implements Endpoints {
     List<Outcome> outcomes =
         access
             .execute(
-                directory, new Operation.Offer(files, body.getBoolean("skip_known_media", false)))
+                directory,
+                new Operation.Offer(
+                    directory.path(), files, body.getBoolean("skip_known_media", false)))
             .outcomes();
     exchange.sendJson(json ->
         Json.writeObjects(
@@ -122,8 +126,9 @@ public final class UploadEndpoints implements Endpoints {
             parseModified(query.findString("modified")),
             parseDigest(query.findString("sha256")));
     Operation write = new Operation.Write(file, Operation.OnConflict.ADD_SUFFIX, offset, Id.NONE);
-    Outcome outcome =
-        access.execute(target, write, exchange.openRequestBody()).outcomes().getFirst();
+    InputStream body =
+        VerifiedBodies.verifyBody(exchange::findListHeader, exchange.openRequestBody());
+    Outcome outcome = access.execute(target, write, body).outcomes().getFirst();
     exchange.sendJson(json -> writeOutcome(json, outcome, access, target));
   }
 

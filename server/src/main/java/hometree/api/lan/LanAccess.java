@@ -68,7 +68,10 @@ public final class LanAccess implements AutoCloseable {
       List<Revocation> unconfirmedRevocations) {}
 
   private record Listening(
-      HttpListener listener, InetAddress host, Supplier<CertificateAuthority> getAuthority) {}
+      HttpListener listener,
+      RequestGuard guard,
+      InetAddress host,
+      Supplier<CertificateAuthority> getAuthority) {}
 
   private final Node node;
   private final Job updateJob;
@@ -300,9 +303,7 @@ public final class LanAccess implements AutoCloseable {
       hasValidFile = !settings.equals(LanSettings.DISABLED);
     }
     applyRecords();
-    if (visitors.removeOutdatedCredentials()) {
-      closeConnections();
-    }
+    abortOutdatedRequests();
     try {
       reopenListener();
     } finally {
@@ -366,14 +367,14 @@ public final class LanAccess implements AutoCloseable {
       closeListener();
       tryReopenListener();
     } else {
-      closeConnections();
+      abortOutdatedRequests();
     }
   }
 
-  private void closeConnections() {
+  private void abortOutdatedRequests() {
     Listening current = listening;
     if (current != null) {
-      current.listener().closeConnections();
+      current.guard().abortOutdatedRequests();
     }
   }
 
@@ -489,16 +490,16 @@ public final class LanAccess implements AutoCloseable {
     HttpListener listener =
         new HttpListener(
             socketAddress, createTlsContext(getAuthority, () -> listHosts(names, host)));
+    RequestGuard guard =
+        new RequestGuard(HostPolicy.ofLocalNetwork(names), this::listCredentials, visitors);
     // The caller closes it after a failure.
-    listening = new Listening(listener, host, getAuthority);
+    listening = new Listening(listener, guard, host, getAuthority);
     if (replacesAuthority) {
       authorities.createAuthority(names);
       authorities.deleteSharedAuthorities();
     }
     authorities.loadAuthority(names);
-    listenerStarter.accept(
-        listener,
-        new RequestGuard(HostPolicy.ofLocalNetwork(names), this::listCredentials, visitors));
+    listenerStarter.accept(listener, guard);
     node.getRouteSettings().getPortMapping().requestRenewal();
     return listener.getPort();
   }

@@ -13,8 +13,6 @@ import hometree.node.Node;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +29,6 @@ final class VisitingClients implements Visitors {
   private final MemberRecords members;
   private final AccessRecords access;
   private final Supplier<List<String>> listPendingRevocations;
-  private final Set<Credential> usedCredentials = ConcurrentHashMap.newKeySet();
 
   VisitingClients(
       Node node,
@@ -53,21 +50,6 @@ final class VisitingClients implements Visitors {
 
   @Override
   public @Nullable Credential findCredential(String token) {
-    Credential credential = readCredential(token);
-    if (credential != null) {
-      usedCredentials.add(credential);
-    }
-    return credential;
-  }
-
-  /**
-   * Forgets the used credentials that have changed or ended, and returns whether there were any.
-   */
-  boolean removeOutdatedCredentials() {
-    return usedCredentials.removeIf(used -> !used.equals(readCredential(used.token())));
-  }
-
-  private @Nullable Credential readCredential(String token) {
     Client client = findNamedClient(token);
     return client != null
             && MemberTokens.computeDigest(token).equals(client.tokenDigests().get(self.toString()))

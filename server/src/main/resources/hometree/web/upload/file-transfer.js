@@ -88,7 +88,7 @@ async function sendUpload(method, operation, options) {
 }
 
 /** @param {Blob} content */
-async function computeDigest(content) {
+export async function computeDigest(content) {
   if (content.size > MAX_BUFFERED_HASH_BYTES) return computeSha256(content.stream());
   const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", await content.arrayBuffer()));
   return Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("");

@@ -2,14 +2,18 @@
 // uploads of a page that has ended.
 import { apiEvents, hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
+import { joinPath } from "../core/paths.js";
 import { mapConcurrently, sleep } from "../core/tasks.js";
-import { transferFile } from "./file-transfer.js";
+import { computeDigest, transferFile } from "./file-transfer.js";
 import { deleteItems, loadItems, saveItems } from "./queue-store.js";
 
 const PARALLEL_FILES = 3;
 const RETRY_MILLIS = 2000;
-const TRANSIENT_CODES = ["unreachable", "owner_unreachable", "replica_behind"];
+const TRANSIENT_CODES = ["unreachable", "owner_unreachable", "replica_behind", "page_outdated"];
 const UNREADABLE_MESSAGE = "pick it again, and it continues where it stopped";
+const RELOCATED_KEY = "unfinished-uploads";
+/** The list travels in a URL, whose length browsers limit. */
+const MAX_RELOCATED_CHARACTERS = 100_000;
 
 /** Dispatches `change` when `uploadState` has changed. */
 export const uploadEvents = new EventTarget();
@@ -19,6 +23,24 @@ export const uploadState = createState();
 
 let lifetime = new AbortController();
 let lastBatch = Promise.resolve();
+const pendingItems = /** @type {Set<UploadItem>} */ (new Set());
+
+// After a restart of its device the page moves to a new origin, which has neither these files nor
+// this database.
+addEventListener("relocate", () => {
+  const items = [...uploadState.failures.map(({ item }) => item), ...pendingItems];
+  let length = 0;
+  const listed = items
+    .map(removeContent)
+    .filter((item) => (length += JSON.stringify(item).length) <= MAX_RELOCATED_CHARACTERS);
+  const unlistedCount = uploadState.unlistedCount + items.length - listed.length;
+  sessionStorage.setItem(RELOCATED_KEY, JSON.stringify({ items: listed, unlistedCount }));
+});
+
+/** @param {UploadItem} item */
+function removeContent(item) {
+  return { ...item, content: null };
+}
 
 function createState() {
   return {
@@ -28,6 +50,10 @@ function createState() {
     totalBytes: 0,
     completedBytes: 0,
     directory: "",
+    /** Where the files are that were already in another directory, by their picked names. */
+    knownPaths: /** @type {{name: string, path: string}[]} */ ([]),
+    /** The files that were not uploaded, beyond `failures`. */
+    unlistedCount: 0,
     /** Why the uploads wait. */
     waitReason: "",
     failures: /** @type {{item: UploadItem, reason: string}[]} */ ([]),
@@ -49,16 +75,17 @@ export function uploadFiles(directory, files) {
     modified: new Date(file.lastModified).toISOString(),
     content: file,
   }));
-  // A file that is picked again takes over from its failed attempt.
-  const getPath = (/** @type {UploadItem} */ item) => `${item.directory}/${item.name}`;
-  const paths = new Set(items.map(getPath));
-  const replaced = takeFailures((item) => paths.has(getPath(item)));
-  deleteItems(replaced);
   startBatch(batch, async () => items, /* isNew= */ true);
 }
 
 /** Each batch has a lock, so its files continue here once the page that holds it has ended. */
 export async function resumeUploads() {
+  const relocated = JSON.parse(sessionStorage.getItem(RELOCATED_KEY) ?? "null");
+  if (relocated) {
+    await saveItems(relocated.items.map(removeContent));
+    sessionStorage.removeItem(RELOCATED_KEY);
+    uploadState.unlistedCount = relocated.unlistedCount;
+  }
   for (const batch of new Set((await loadItems()).map((item) => item.batch))) {
     const loadBatch = async () => (await loadItems()).filter((item) => item.batch === batch);
     startBatch(batch, loadBatch, /* isNew= */ false);
@@ -74,6 +101,7 @@ export function retryFailures() {
 export function clearUploads() {
   lifetime.abort();
   lifetime = new AbortController();
+  pendingItems.clear();
   deleteItems(takeFailures(() => true));
   Object.assign(uploadState, createState());
   notifyChange();
@@ -97,12 +125,14 @@ function startBatch(batch, loadBatch, isNew) {
     const { signal } = lifetime;
     if (isNew) saveItems(items);
     if (uploadState.pendingCount === 0) {
-      Object.assign(uploadState, createState(), { failures: uploadState.failures });
+      const { failures, unlistedCount } = uploadState;
+      Object.assign(uploadState, createState(), { failures, unlistedCount });
     }
-    for (const { size, directory } of items) {
+    for (const item of items) {
+      pendingItems.add(item);
       uploadState.pendingCount++;
-      uploadState.totalBytes += size;
-      uploadState.directory = directory;
+      uploadState.totalBytes += item.size;
+      uploadState.directory = item.directory;
     }
     notifyChange();
     lastBatch = lastBatch.then(async () => {
@@ -130,10 +160,12 @@ async function uploadItem(item, signal) {
   while (!signal.aborted) {
     try {
       if (!item.content) throw new DOMException("The file was not stored.", "NotFoundError");
-      const { status } = await transferFile(item, item.content, reportProgress, signal);
+      const outcome = await transferFile(item, item.content, reportProgress, signal);
       deleteItems([item]);
       if (signal.aborted) return;
-      uploadState[status === "created" ? "addedCount" : "knownCount"]++;
+      await deleteEarlierAttempts(item, outcome.sha256);
+      if (signal.aborted) return;
+      countOutcome(item, outcome);
       break;
     } catch (error) {
       if (signal.aborted) return;
@@ -149,8 +181,36 @@ async function uploadItem(item, signal) {
     }
   }
   if (signal.aborted) return;
+  pendingItems.delete(item);
   uploadState.pendingCount--;
   reportProgress(item.size);
+}
+
+/**
+ * @param {UploadItem} item
+ * @param {UploadOutcome} outcome
+ */
+function countOutcome({ directory, name }, { status, path }) {
+  uploadState[status === "created" ? "addedCount" : "knownCount"]++;
+  if (status !== "created" && path !== joinPath(directory, name)) {
+    uploadState.knownPaths.push({ name, path });
+  }
+}
+
+/**
+ * Forgets the failures that were attempts to upload the file of `item`, which is now stored. A name
+ * proves nothing: iOS calls every new photo "image.jpg".
+ * @param {UploadItem} item
+ * @param {string} sha256
+ */
+async function deleteEarlierAttempts({ directory, name, size, modified }, sha256) {
+  for (const { item } of uploadState.failures) {
+    if (item.directory !== directory || item.name !== name || item.size !== size) continue;
+    const digest = item.content && (await computeDigest(item.content).catch(() => null));
+    if (digest ? digest === sha256 : item.modified === modified) {
+      deleteItems(takeFailures((other) => other === item));
+    }
+  }
 }
 
 /** @param {unknown} error */

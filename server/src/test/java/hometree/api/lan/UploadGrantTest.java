@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.api.TestClient;
 import hometree.model.Sha256;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,14 +66,35 @@ class UploadGrantTest extends MembersFixture {
 
     pairClient(nas, ",'upload':''");
     waitForSync(nas, laptop);
-    TestClient visitor = createVisitor(laptop);
-    try {
-      putFile(visitor, CAMERA, "b.jpg", "photo").assertProblem(403, "forbidden");
-    } catch (UncheckedIOException closedConnection) {
-      // The laptop closes its connections once, shortly after the changed grant has arrived.
-      putFile(visitor, CAMERA, "b.jpg", "photo").assertProblem(403, "forbidden");
-    }
+    putFile(createVisitor(laptop), CAMERA, "b.jpg", "photo").assertProblem(403, "forbidden");
     assertThat(disk.resolve("camera").toFile().list()).containsExactly("a.jpg");
+  }
+
+  @Test
+  void uploadIsAbortedOnlyByARestrictionOfItsOwnClient() throws Exception {
+    pairPhone(",'upload':'" + CAMERA + "','quota':'1 MB'");
+    for (String change :
+        List.of("'name':'tablet'", "'name':'phone','quota':'2 MB'", "'name':'phone','upload':''")) {
+      URI url = URI.create(phone.baseUrl());
+      try (Socket socket =
+          phone.http().sslContext().getSocketFactory().createSocket(url.getHost(), url.getPort())) {
+        String head =
+            "PUT /dav%s/a HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n"
+                .formatted(CAMERA, url.getAuthority(), pairClient(nas, ""));
+        socket.getOutputStream().write(head.getBytes(UTF_8));
+        BufferedReader response =
+            new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+        assertThat(response.readLine() + response.readLine()).startsWith("HTTP/1.1 100");
+
+        nas.getClient().sendJson("POST", "/v1/lan/clients", "{" + change + "}").requireJson();
+        if (change.contains("upload")) {
+          assertThat(response.readLine()).isNull();
+        } else {
+          socket.getOutputStream().write('x');
+          assertThat(response.readLine()).startsWith("HTTP/1.1 20");
+        }
+      }
+    }
   }
 
   @Test
