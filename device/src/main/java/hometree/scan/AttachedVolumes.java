@@ -56,6 +56,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -155,6 +156,11 @@ final class AttachedVolumes implements VolumeManager {
   public boolean isIgnored(Id volume, VolumePath path) {
     VolumeScanner scanner = scanners.get(volume);
     return scanner != null && scanner.isIgnored(path);
+  }
+
+  @Override
+  public Predicate<VolumePath> createDisplacedFileFilter(Id volume, VolumePath newRoot) {
+    return getScanner(volume.toString()).createDisplacedFileFilter(newRoot);
   }
 
   private VolumeStatus attachVolume(

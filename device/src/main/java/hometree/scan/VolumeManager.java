@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,11 @@ public interface VolumeManager extends AutoCloseable {
 
   /** Returns whether {@code volume} would leave out a file at {@code path}. */
   boolean isIgnored(Id volume, VolumePath path);
+
+  /**
+   * Returns a {@link hometree.scan.ignore.DisplacedFileFilter} for the files below {@code newRoot}.
+   */
+  Predicate<VolumePath> createDisplacedFileFilter(Id volume, VolumePath newRoot);
 
   /** During a recovery, imports the bundles at {@code path}, which need not be attached. */
   void recoverFromDrive(Path path);

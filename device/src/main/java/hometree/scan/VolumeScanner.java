@@ -28,6 +28,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.ScanEnvironment;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.DisplacedFileFilter;
 import hometree.scan.media.CaptureDatePass;
 import hometree.scan.media.DateContext;
 import hometree.scan.read.LocalFiles;
@@ -52,6 +53,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -376,6 +378,10 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     } catch (IOException e) {
       return false;
     }
+  }
+
+  Predicate<VolumePath> createDisplacedFileFilter(VolumePath newRoot) {
+    return new DisplacedFileFilter(scheduler.getRules(), newRoot);
   }
 
   private CompletableFuture<Boolean> renewWhileWaiting(Id file) {

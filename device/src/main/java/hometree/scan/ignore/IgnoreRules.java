@@ -281,7 +281,7 @@ public final class IgnoreRules {
     return file;
   }
 
-  private IgnoreScope createScope(
+  IgnoreScope createScope(
       @Nullable IgnoreScope parent, VolumePath path, Set<FileName> candidateNames)
       throws IOException {
     try {

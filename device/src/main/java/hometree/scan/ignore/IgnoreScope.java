@@ -113,6 +113,14 @@ public final class IgnoreScope {
     };
   }
 
+  /** Returns whether an entry is left out by what its own and the higher directories contain. */
+  boolean isIgnoredByContent(FileName name, boolean isDirectory) {
+    return isStateDirectory
+        || IgnoreRules.isMarkerDirectory(name)
+        || traits.holdsApiAddress(name)
+        || matchIgnoreFiles(name, isDirectory) == Verdict.IGNORED;
+  }
+
   private boolean isExcluded(VolumePath directory) {
     return exclusions.isExcluded(directory)
         || exclusions.mayReceiveTarget(directory, rules.relaxations);
