@@ -1,6 +1,7 @@
 package hometree.api.endpoint;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import hometree.api.archive.ZipWriter;
 import hometree.backup.BackupService;
 import hometree.backup.RestoredFile;
 import hometree.content.BackupTransfers;
@@ -23,8 +24,6 @@ import hometree.tree.column.Names;
 import hometree.tree.name.TreePaths;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.attribute.FileTime;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -33,9 +32,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.zip.Deflater;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists and sends the files of a backup as they were at one time. */
@@ -139,13 +135,12 @@ public final class RestoreEndpoints implements Endpoints {
                 (names.isEmpty() ? "hometree" : names.getLast()) + ".zip", true));
     OutputStream body = exchange.openBody(200, "application/zip");
     if (!exchange.isHead()) {
-      writeArchive(pages, new ZipOutputStream(body));
+      writeArchive(pages, new ZipWriter(body));
     }
   }
 
-  private void writeArchive(List<BackupService.RestorePage> pages, ZipOutputStream archive)
+  private void writeArchive(List<BackupService.RestorePage> pages, ZipWriter archive)
       throws IOException {
-    archive.setLevel(Deflater.NO_COMPRESSION);
     Set<String> takenPaths = new HashSet<>(Set.of(Names.foldText(REPORT_NAME)));
     List<String> problems = new ArrayList<>();
     pages.stream()
@@ -165,18 +160,17 @@ public final class RestoreEndpoints implements Endpoints {
       }
     }
     if (!problems.isEmpty()) {
-      archive.putNextEntry(new ZipEntry(REPORT_NAME));
-      archive.write(String.join("", problems).getBytes(StandardCharsets.UTF_8));
+      archive.writeText(REPORT_NAME, String.join("", problems));
     }
-    archive.finish();
+    archive.finishArchive();
   }
 
   /** Returns why the entry is not as it was, or null. */
-  private @Nullable String writeEntry(
-      Id volume, RestoredFile file, String path, ZipOutputStream archive) throws IOException {
+  private @Nullable String writeEntry(Id volume, RestoredFile file, String path, ZipWriter archive)
+      throws IOException {
     if (file.getState() == RestoredFile.State.EMPTY_DIRECTORY) {
       if (!path.isEmpty()) {
-        archive.putNextEntry(new ZipEntry(path.endsWith("/") ? path : path + "/"));
+        archive.writeDirectory(path.endsWith("/") ? path : path + "/");
       }
     } else if (file.getState() != RestoredFile.State.MISSING) {
       ContentHandle handle;
@@ -186,10 +180,7 @@ public final class RestoreEndpoints implements Endpoints {
         return e.getMessage();
       }
       try (handle) {
-        ZipEntry entry = new ZipEntry(path);
-        entry.setLastModifiedTime(FileTime.fromMillis(file.modifiedMillis()));
-        archive.putNextEntry(entry);
-        handle.transferTo(0, file.key().size(), archive);
+        archive.writeFile(path, handle, file.modifiedMillis());
       }
     }
     return file.getState().describeProblem();
