@@ -60,6 +60,9 @@ public final class Fields {
    */
   public static final String EXCLUDED = "excluded";
 
+  /** On a file: the permissions that {@link Body#contentVersion} has received later; a varint. */
+  public static final String PERMISSIONS = "permissions";
+
   /** On a volume: the directories that a person has excluded; binary. */
   public static final String EXCLUDED_DIRECTORIES = "excluded_directories";
 

@@ -13,6 +13,7 @@ import hometree.model.Volume;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
+import hometree.scan.record.RecordedPermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,10 @@ final class BackupHost implements BackupSource, AutoCloseable {
       }
       Runnable onDamage = () -> backup.scrubber.reportSuspect(key.file());
       try {
-        CopyReader opened = backup.store.openCopy(copy, onDamage);
+        int permissions =
+            RecordedPermissions.findPermissions(
+                context.replica().getSnapshot(), key.file(), key.version(), copy.permissions());
+        CopyReader opened = backup.store.openCopy(copy, permissions, onDamage);
         if (opened != null && opened.verifyBlocks(1)) {
           return opened;
         }

@@ -15,11 +15,13 @@ final class CopyReader implements ChunkReader {
   private final FileChannel channel;
   private final Copy copy;
   private final Runnable onDamage;
+  private final int permissions;
   private byte[] block = new byte[0];
   private int blockIndex = -1;
 
   /** Takes ownership of {@code channel}. */
-  CopyReader(FileChannel channel, Copy copy, Runnable onDamage) {
+  CopyReader(FileChannel channel, Copy copy, int permissions, Runnable onDamage) {
+    this.permissions = permissions;
     this.channel = channel;
     this.copy = copy;
     this.onDamage = onDamage;
@@ -56,7 +58,7 @@ final class CopyReader implements ChunkReader {
 
   @Override
   public int getPermissions() {
-    return copy.permissions();
+    return permissions;
   }
 
   @Override

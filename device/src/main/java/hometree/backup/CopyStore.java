@@ -61,8 +61,10 @@ final class CopyStore {
     return directory;
   }
 
-  /** Opens {@code copy}, or returns null if its file is missing. */
-  @Nullable CopyReader openCopy(Copy copy, Runnable onDamage) {
+  /**
+   * Opens {@code copy} as a file with {@code permissions}, or returns null if its file is missing.
+   */
+  @Nullable CopyReader openCopy(Copy copy, int permissions, Runnable onDamage) {
     // The file may move between two attempts.
     VolumePath versionPath = layout.getVersionPath(copy);
     for (VolumePath path :
@@ -70,7 +72,7 @@ final class CopyStore {
             ? List.of(versionPath)
             : List.of(versionPath, layout.getCurrentPath(copy), versionPath)) {
       try {
-        return new CopyReader(directory.openFile(path), copy, onDamage);
+        return new CopyReader(directory.openFile(path), copy, permissions, onDamage);
       } catch (HometreeException e) {
         if (e.getCode() != ErrorCode.NOT_FOUND) {
           throw e;
@@ -81,7 +83,7 @@ final class CopyStore {
   }
 
   boolean isIntact(Copy copy) {
-    try (CopyReader reader = openCopy(copy, () -> {})) {
+    try (CopyReader reader = openCopy(copy, copy.permissions(), () -> {})) {
       return reader != null && reader.verifyBlocks(Integer.MAX_VALUE);
     }
   }

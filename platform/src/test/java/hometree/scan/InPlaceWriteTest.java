@@ -1,17 +1,23 @@
 package hometree.scan;
 
 import static hometree.testing.Waiting.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.Revision;
+import hometree.model.Sha256;
 import hometree.platform.disk.TestFileSystems;
 import hometree.scan.read.LocalFiles;
+import hometree.scan.record.RecordedPermissions;
+import hometree.tree.column.Digests;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -94,6 +101,28 @@ class InPlaceWriteTest extends ScanTestBase {
     }
     laptop.rescan();
     assertThat(laptop.readText(before)).isEqualTo("a");
+  }
+
+  @Test
+  void permissionsThatChangeWithoutANewVersionAreRecorded() throws Exception {
+    attachFiles("read", "renamed");
+    runCommand("sh", "-c", "cd \"$0\" && chmod 644 read renamed", disk.toString());
+    laptop.rescan();
+    laptop.readText("read");
+    Revision renamed = laptop.findEntry("renamed");
+    laptop.replica.write(transaction ->
+        transaction.putResolved(
+            new RecordKey(renamed.key().subject(), Fields.SHA256),
+            Digests.encodeBody(
+                renamed.contentVersion(), Sha256.computeDigest("renamed".getBytes(UTF_8)))));
+
+    runCommand("sh", "-c", "cd \"$0\" && mv renamed b && chmod 600 read b", disk.toString());
+    laptop.rescan();
+    assertThat(List.of(findPermissions("read"), findPermissions("b"))).containsOnly(0600);
+
+    runCommand("chmod", "644", disk.resolve("read").toString());
+    laptop.rescan();
+    assertThat(findPermissions("read")).isEqualTo(0644);
   }
 
   /** It leaves the status and the notifications of a mapped write whose mtime is restored. */
@@ -197,5 +226,11 @@ class InPlaceWriteTest extends ScanTestBase {
       assertThat(e.getCode()).as(e.getMessage()).isEqualTo(ErrorCode.REVISION_CHANGED);
       return false;
     }
+  }
+
+  private int findPermissions(String path) {
+    Revision file = laptop.findEntry(path);
+    return RecordedPermissions.findPermissions(
+        laptop.replica.getSnapshot(), file.key().subject(), file.contentVersion(), 0);
   }
 }

@@ -60,6 +60,9 @@ final class EntryMatcher {
         // A pending edit may move the record to a new hard link.
         && !context.batch().isPending(id)) {
       recorder.retryCaptureDate(id);
+      if (status.hidesChmod()) {
+        recorder.recordPermissions(table.readWinner(row), status);
+      }
       return;
     }
     Revision winner = Records.findWinner(context.getSnapshot(), id);

@@ -17,6 +17,7 @@ import hometree.scan.media.CaptureDatePass;
 import hometree.scan.read.LocalFiles.UnverifiedFile;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
+import hometree.scan.record.RecordedPermissions;
 import hometree.scan.record.Records;
 import java.io.IOException;
 import java.util.Arrays;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings one record and its baseline up to date with the entry that it has been matched to. */
 public final class EntryRecorder {
+  private static final int READ_BITS = 0444;
+  private static final int READ_AND_EXECUTE_BITS = 0555;
 
   private final ScanContext context;
   private final Findings findings;
@@ -249,6 +252,34 @@ public final class EntryRecorder {
           new Content(body.modifiedMillis(), body.takenSeconds(), winner.contentVersion());
       context.batch().updateEntry(id, entry, content, observed);
     }
+    if (status.hidesChmod() || (!isAt(winner, entry) && mayHaveRestrictedCopy(id, status))) {
+      recordPermissions(winner, status);
+    }
+  }
+
+  /** Records the permissions of a file that keeps the content version of {@code winner}. */
+  void recordPermissions(Revision winner, FileStatus status) {
+    Id id = winner.key().subject();
+    Id version = winner.contentVersion();
+    if (status.permissions()
+        != RecordedPermissions.findPermissions(
+            context.getSnapshot(), id, version, FileStatus.UNKNOWN_PERMISSIONS)) {
+      context
+          .batch()
+          .putResolved(
+              RecordedPermissions.createKey(id),
+              RecordedPermissions.encodeBody(version, status.permissions()));
+    }
+  }
+
+  /**
+   * A rename explains a new ctime, and so hides a {@code chmod}. That matters if a backup may hold
+   * the file, which then has a digest, and if it is now private or executable.
+   */
+  private boolean mayHaveRestrictedCopy(Id id, FileStatus status) {
+    return status.permissions() != FileStatus.UNKNOWN_PERMISSIONS
+        && (status.permissions() & READ_AND_EXECUTE_BITS) != READ_BITS
+        && context.getSnapshot().findWinner(new RecordKey(id, Fields.SHA256)) != null;
   }
 
   /** Returns whether another inode has taken the name in a directory that is still the same. */

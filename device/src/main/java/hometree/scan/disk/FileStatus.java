@@ -17,6 +17,8 @@ import hometree.model.RecordType;
  * @param placeholder whether opening the file may make a cloud service download it
  * @param generation for a directory without a unique identity, a hash that differs among the users
  *     of one inode number; 0 if unknown
+ * @param permissions the nine POSIX bits of a file, or {@link #UNKNOWN_PERMISSIONS}
+ * @param hidesChmod whether the permissions have changed without {@code changeStamp}
  */
 public record FileStatus(
     RecordType type,
@@ -29,11 +31,45 @@ public record FileStatus(
     boolean hasUniqueIdentity,
     boolean hasTransientIdentity,
     boolean placeholder,
-    int generation) {
+    int generation,
+    int permissions,
+    boolean hidesChmod) {
+  public static final int ALL_PERMISSIONS = 0777;
+  public static final int UNKNOWN_PERMISSIONS = -1;
+
   /** FAT stores mtimes in steps of 2 s. */
   public static final long FAT_MTIME_STEP_MILLIS = 2000;
 
   public static final long NO_CHANGE_TIME = Long.MIN_VALUE;
+
+  /** A status without permissions. */
+  public FileStatus(
+      RecordType type,
+      long size,
+      long modifiedMillis,
+      long identity,
+      long changeStamp,
+      long mountId,
+      long changedMillis,
+      boolean hasUniqueIdentity,
+      boolean hasTransientIdentity,
+      boolean placeholder,
+      int generation) {
+    this(
+        type,
+        size,
+        modifiedMillis,
+        identity,
+        changeStamp,
+        mountId,
+        changedMillis,
+        hasUniqueIdentity,
+        hasTransientIdentity,
+        placeholder,
+        generation,
+        UNKNOWN_PERMISSIONS,
+        /* hidesChmod= */ false);
+  }
 
   /** Takes the identity for transient if it is ambiguous and there is no ctime. */
   public FileStatus(
@@ -86,7 +122,26 @@ public record FileStatus(
         hasUniqueIdentity,
         hasTransientIdentity,
         placeholder,
-        newGeneration);
+        newGeneration,
+        permissions,
+        hidesChmod);
+  }
+
+  public FileStatus withPermissions(int newPermissions, boolean isChmodHidden) {
+    return new FileStatus(
+        type,
+        size,
+        modifiedMillis,
+        identity,
+        changeStamp,
+        mountId,
+        changedMillis,
+        hasUniqueIdentity,
+        hasTransientIdentity,
+        placeholder,
+        generation,
+        newPermissions,
+        isChmodHidden);
   }
 
   public boolean isDirectory() {

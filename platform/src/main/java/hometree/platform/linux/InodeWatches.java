@@ -71,6 +71,7 @@ final class InodeWatches {
     long writeCount;
     long closeCount;
     boolean hasMetadataChange;
+    volatile boolean hasModeChange;
 
     /** The last ctime after which no process was found to have the file open for writing. */
     long writerlessChangedNanos;
@@ -160,6 +161,7 @@ final class InodeWatches {
       if (watch.findChangeTime(sample) == null) {
         watch.origin = new Origin(sample, writeCount, closeCount);
         watch.hasMetadataChange = false;
+        watch.hasModeChange = false;
       }
     }
   }
@@ -167,6 +169,12 @@ final class InodeWatches {
   /** Returns whether {@link #correctChangeTime} applies to {@code key}. Takes no lock. */
   boolean isWatched(InodeKey key) {
     return watchesByInode.containsKey(key);
+  }
+
+  /** Returns whether {@link #correctChangeTime} has seen another mode of {@code key}. */
+  boolean hasModeChange(InodeKey key) {
+    Watch watch = watchesByInode.get(key);
+    return watch != null && watch.hasModeChange;
   }
 
   /**
@@ -201,6 +209,7 @@ final class InodeWatches {
       watch.writerlessChangedNanos = sample.changedNanos();
     }
     watch.hasMetadataChange |= !sample.metadata().equals(watch.origin.sample().metadata());
+    watch.hasModeChange |= sample.metadata().mode() != watch.origin.sample().metadata().mode();
     return Objects.requireNonNullElse(watch.findChangeTime(sample), sample.changedNanos());
   }
 

@@ -606,6 +606,11 @@ public final class LinuxFileSystem extends UnixFileSystem {
                 magic != MSDOS_MAGIC && magic != EXFAT_MAGIC,
                 statx.getLong(STX_BLOCKS) == 0 && size > MIN_PLACEHOLDER_BYTES)
             .toStatus();
+    if (type == RecordType.FILE && status.hasChangeTime()) {
+      return status.withPermissions(
+          statx.getChar(STX_MODE) & FileStatus.ALL_PERMISSIONS,
+          InodeWatches.PROCESS.hasModeChange(readInodeKey(statx)));
+    }
     return status.isDirectory() && !status.hasUniqueIdentity() && GENERATION_MAGICS.contains(magic)
         ? status.withGeneration(FileHandles.hashHandle(parent, buffer.address() + nameOffset))
         : status;
