@@ -41,3 +41,8 @@ It holds the signed retirements and revocations. They thus survive a restore wit
 | A device that has lost changes for good, while a member is away | Listed after its first peer, possibly an older tree | Refuses until that member returns or `sync accept-stale` |
 | An edit while a volume's disk sleeps or blocks | 25 ms, once | 1 s, once |
 | A change of access meanwhile | 25 ms | Up to 8 s |
+| An edit on a device with a volume: median of 500, three alternating runs | 8.8, 8.5, 9.0 ms | 9.3, 9.2, 10.8 ms |
+| The same, slowest 1% | 19, 13, 20 ms | 15, 12, 60 ms |
+| An edit on a device without one: median | 5.4, 5.5, 5.9 ms | 6.2, 6.2, 7.4 ms |
+
+The first three rows follow from the timeouts. The others compare `36c0bc8c` with the whole tree after this change, on a machine with a load of 25 on 32 cores.

@@ -326,6 +326,24 @@ class RestoredStateTest extends IdentityTestBase {
     assertThat(laptop.replica.getRollbackStatus().isRestricted()).isTrue();
   }
 
+  /** Version 0.3.0 named no change in the marker, and advanced it before a commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasedMarkerOfAFailedCommitDelaysOnlyAnotherHostUntilItHasSynced(boolean isOtherHost)
+      throws Exception {
+    laptop.close();
+    runScript("sed -i '/^change=/d; s/^position=/position=9/' a/.hometree/volume");
+    if (isOtherHost) {
+      assertThat(nas.addVolume(disk.resolveSibling("a"), "a", false).state())
+          .isEqualTo(State.WAITING);
+      nas.replica.getRollbackStatus().markCaughtUpWith(laptop.replica.getDeviceId(), List.of());
+    } else {
+      laptop.start();
+    }
+
+    assertThat((isOtherHost ? nas : laptop).rescan().state()).isEqualTo(State.IDLE);
+  }
+
   @Test
   void lossStaysPendingAfterARestartWithoutTheDisk() throws Exception {
     runScript("echo hotel > a/trip/new");

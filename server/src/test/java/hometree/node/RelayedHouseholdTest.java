@@ -8,6 +8,8 @@ import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
+import hometree.model.Id;
+import hometree.model.VersionVector;
 import hometree.relay.RelayHome;
 import hometree.relay.RelayLimits;
 import hometree.relay.RelayServer;
@@ -116,6 +118,25 @@ class RelayedHouseholdTest {
     assertThat(nas.getRouteSettings().listRelays())
         .anyMatch(relay -> String.valueOf(relay.lastError()).contains("forwards nothing"));
     assertSyncs(joinNode("laptop"));
+  }
+
+  @Test
+  void deviceBehindARelayAsksEveryMemberForAClientsChange() throws IOException {
+    nas.getRouteSettings().addRelay(startRelay("relay", false));
+    waitUntil("the registration", () -> listStates(nas).equals(List.of(State.REGISTERED)));
+    List<Node> nodes = List.of(nas, joinNode("laptop"), joinNode("desktop"));
+    nodes.forEach(this::assertSyncs);
+    waitUntil(
+        "every device knows every member",
+        () -> nodes.stream().allMatch(node -> node.getStatus().peers().size() == 2));
+    String token =
+        new SessionTokens(nas.getReplica().getDeviceId())
+            .encode(VersionVector.of(List.of(new Id(1, 1))));
+
+    for (Node node : nodes) {
+      waitUntil(
+          "the change is known to be lost", () -> node.getSessionGate().namesLostChange(token));
+    }
   }
 
   @Test
