@@ -63,7 +63,7 @@ public record Backup(
     return household.volumes().keySet().stream()
         .filter(volume -> !household.retiredVolumes().contains(volume))
         .flatMap(volume -> listDefinitions(snapshot, volume).stream())
-        .map(Backup::decode)
+        .map(definition -> decodeLeaves(snapshot, definition))
         .sorted(Comparator.comparing(Backup::sourcePath).thenComparing(Backup::id))
         .toList();
   }
@@ -73,7 +73,7 @@ public record Backup(
     return snapshot.getHousehold().retiredVolumes().stream()
         .flatMap(volume -> listDefinitions(snapshot, volume).stream())
         .sorted(Comparator.reverseOrder())
-        .map(Backup::decode)
+        .map(definition -> decodeLeaves(snapshot, definition))
         .toList();
   }
 
@@ -178,6 +178,17 @@ public record Backup(
           }
         });
     return definitions;
+  }
+
+  /** Of concurrent definitions the longest retention holds: the others' authors did not know it. */
+  private static Backup decodeLeaves(ReplicaSnapshot snapshot, Revision winner) {
+    Backup backup = decode(winner);
+    int keepDays =
+        Objects.requireNonNull(snapshot.findState(winner.key())).leaves().stream()
+            .filter(leaf -> !leaf.body().deleted())
+            .map(leaf -> decode(leaf).keepDays)
+            .reduce(backup.keepDays, Math::max);
+    return backup.withSettings(keepDays, backup.isStopped);
   }
 
   private static Backup decode(Revision definition) {

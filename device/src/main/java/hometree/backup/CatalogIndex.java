@@ -3,14 +3,19 @@ package hometree.backup;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
+import hometree.model.Sha256;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.tree.column.Names;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogIndex {
   private static final int PAGE_SIZE = 1000;
+
+  /** Thousands of files can have had one path, such as that of a lock file. */
+  private static final int MAX_FOUND_VERSIONS = 16;
+
+  private static final int KEY_HASH_BYTES = 8;
 
   private final KeyValueStore store;
   private final String catalogName;
@@ -74,6 +84,33 @@ final class CatalogIndex {
     return store.get(encodePathKey(currentPath)) != null;
   }
 
+  /** Returns the latest versions that have {@code key}, the latest first. */
+  List<Predecessors.Version> findVersions(String key) {
+    Set<Id> files = new LinkedHashSet<>();
+    store.scan(
+        startVersionKey(key).toByteArray(),
+        (_, value) -> {
+          files.add(new ByteReader(value).readId());
+          return files.size() < MAX_FOUND_VERSIONS;
+        });
+    return files.stream()
+        .<FileHistory>flatMap(file -> Stream.ofNullable(findHistory(file)))
+        .flatMap(Predecessors::streamVersions)
+        .filter(version -> version.streamKeys().anyMatch(key::equals))
+        .sorted(Comparator.comparingLong(version -> ~version.span().toMillis()))
+        .toList();
+  }
+
+  /** Adds the keys of {@link #findVersions} to an index of format 1. */
+  void indexVersions() {
+    byte[] marker = startKey('i').toByteArray();
+    if (store.get(marker) == null) {
+      forEachPage(
+          page -> store.write(page.stream().flatMap(this::streamVersionEntries).toList(), false));
+      store.write(List.of(new Mutation(marker, new byte[0])), false);
+    }
+  }
+
   /** Applies the {@code histories} of a segment, and counts them in {@code state}. */
   void applySegment(String segmentName, List<FileHistory> histories, CatalogState state) {
     List<Mutation> removals = new ArrayList<>();
@@ -84,6 +121,10 @@ final class CatalogIndex {
       state.countHistory(history, 1);
       streamPathKeys(replaced).forEach(key -> removals.add(new Mutation(key, null)));
       streamPathKeys(history).forEach(key -> additions.add(new Mutation(key, new byte[0])));
+      Stream.ofNullable(replaced)
+          .flatMap(this::streamVersionEntries)
+          .forEach(entry -> removals.add(new Mutation(entry.key(), null)));
+      streamVersionEntries(history).forEach(additions::add);
       ByteWriter value = new ByteWriter();
       FileHistory.encode(value, history);
       additions.add(
@@ -122,6 +163,27 @@ final class CatalogIndex {
         .map(Copy::currentPath)
         .filter(path -> !path.isEmpty())
         .map(this::encodePathKey);
+  }
+
+  private Stream<Mutation> streamVersionEntries(FileHistory history) {
+    return Predecessors.streamVersions(history)
+        .flatMap(version -> {
+          byte[] file = new ByteWriter().writeId(history.file()).toByteArray();
+          byte[] age =
+              ByteBuffer.allocate(Long.BYTES)
+                  .putLong(Long.MAX_VALUE - version.span().toMillis())
+                  .array();
+          return version
+              .streamKeys()
+              .map(key ->
+                  startVersionKey(key).writeRaw(age, 0, age.length).writeRaw(file, 0, file.length))
+              .map(key -> new Mutation(key.toByteArray(), file));
+        });
+  }
+
+  private ByteWriter startVersionKey(String key) {
+    return startKey('v')
+        .writeRaw(Sha256.computeDigest(key.getBytes(StandardCharsets.UTF_8)), 0, KEY_HASH_BYTES);
   }
 
   private byte[] encodeFileKey(Id file) {

@@ -25,6 +25,9 @@ final class CatalogState {
   /** Null until the first plan of a new, damaged or upgraded catalog has ended. */
   volatile @Nullable PlanPosition position;
 
+  /** Null until the {@link Expirer} has counted the histories. It is not stored. */
+  @Nullable LossCounts losses;
+
   /** Adds {@code history} to the counts {@code factor} times, which is 1 or -1. */
   void countHistory(@Nullable FileHistory history, int factor) {
     if (history != null && !history.spans().isEmpty()) {
@@ -32,6 +35,9 @@ final class CatalogState {
       versionCount += factor * history.streamVersions().count();
       versionBytes += factor * history.streamVersions().mapToLong(Copy::size).sum();
       damagedCount += factor * history.copies().stream().filter(Copy::isDamaged).count();
+      if (losses != null) {
+        losses.countHistory(history, factor);
+      }
     }
   }
 

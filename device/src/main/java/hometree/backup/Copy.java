@@ -29,6 +29,13 @@ record Copy(
     boolean isDamaged) {
   static final int BLOCK_BYTES = 1 << 20;
 
+  /** Returns whether a restore of {@code other} writes the same file. */
+  boolean isEquivalent(Copy other) {
+    return sha256.equals(other.sha256)
+        && modifiedMillis == other.modifiedMillis
+        && permissions == other.permissions;
+  }
+
   Copy withCurrentPath(String path) {
     return new Copy(
         version,

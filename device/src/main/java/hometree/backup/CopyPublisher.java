@@ -94,7 +94,9 @@ final class CopyPublisher {
   /** No record can name a version whose revision is pending or lost; see {@link RevisionState}. */
   private static @Nullable Copy selectCopy(
       ReplicaSnapshot snapshot, FileHistory history, Revision listed) {
-    if (history.streamOpenSpans().findAny().isEmpty()) {
+    // A version is no copy to rely on, unless it never expires.
+    if (history.streamOpenSpans().findAny().isEmpty()
+        && (listed.body().deleted() || !Expirer.isOwnerRetired(snapshot, history))) {
       return null;
     }
     if (history.hasIntactCopy(listed.contentVersion())) {

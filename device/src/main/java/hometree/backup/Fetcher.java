@@ -12,12 +12,12 @@ import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.runtime.WorkClass;
+import hometree.scan.record.RecordedPermissions;
 import hometree.tree.Entry;
 import hometree.tree.copies.Fingerprint;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,17 +34,26 @@ import org.jspecify.annotations.Nullable;
  * and threads, so one that is slow or blocks delays only its own files. Thread-safe.
  */
 final class Fetcher implements AutoCloseable {
-  /** The staged bytes of {@code revision}, whose copy has no paths yet. */
-  record Download(Revision revision, Copy copy, StagedFile file) {}
+  /**
+   * The staged bytes of the file of {@code revision}, whose copy has no paths yet.
+   *
+   * @param formerEnding null for the content of {@code revision}; else when that of its predecessor
+   *     ended
+   */
+  record Download(
+      Revision revision, Copy copy, StagedFile file, Retention.@Nullable Time formerEnding) {}
 
   private static final int THREADS_PER_VOLUME = 8;
   private static final int MAX_WAITING_DOWNLOADS = 2048;
 
   /** Left free, so that the catalog can still be written. */
-  private static final long RESERVED_BYTES = 4 << 20;
+  static final long RESERVED_BYTES = 4 << 20;
 
   /** A file with this many copies of the last day, such as a log, is copied once an hour. */
   private static final int MAX_PROMPT_COPIES = 16;
+
+  /** Bounds the work of {@link #noteNewVersions} by that of the changes. */
+  private static final int RETRIES_PER_NEW_VERSION = 100;
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
@@ -56,11 +65,13 @@ final class Fetcher implements AutoCloseable {
     boolean isOnline;
     Duration retryDelay = MIN_RETRY_DELAY;
     long retryNanos;
+    long newVersionCount;
     String problem = "";
   }
 
   private final BackupContext context;
   private final CopyStore store;
+  private final Predecessors predecessors;
   private final Runnable onProgress;
 
   // Guarded by this.
@@ -74,7 +85,8 @@ final class Fetcher implements AutoCloseable {
   private volatile long usableBytes;
   private volatile boolean isClosed;
 
-  Fetcher(BackupContext context, CopyStore store, Runnable onProgress) {
+  Fetcher(BackupContext context, CopyStore store, Predecessors predecessors, Runnable onProgress) {
+    this.predecessors = predecessors;
     this.context = context;
     this.store = store;
     this.onProgress = onProgress;
@@ -82,6 +94,18 @@ final class Fetcher implements AutoCloseable {
 
   synchronized void addFile(FileHistory history) {
     queues.computeIfAbsent(history.volume(), _ -> new VolumeQueue()).pending.addId(history.file());
+  }
+
+  /** Retries the files of absent volumes, whose {@link Predecessors} the new versions may be. */
+  synchronized void noteNewVersions(long count) {
+    for (VolumeQueue queue : queues.values()) {
+      queue.newVersionCount += count;
+      if (!queue.isOnline
+          && queue.newVersionCount * RETRIES_PER_NEW_VERSION >= queue.failed.getCount()) {
+        queue.failed.moveTo(queue.pending);
+        queue.newVersionCount = 0;
+      }
+    }
   }
 
   /** Returns whether any file is waiting, also one that has failed. */
@@ -193,13 +217,10 @@ final class Fetcher implements AutoCloseable {
           FileHistory history = store.catalog.index.findHistory(file);
           if (history != null && history.needsCopy()) {
             problem = "";
-            download = isFetchable(history, queue) ? fetchFile(file, queue) : null;
+            download = obtainCopy(history, queue);
           }
         } catch (HometreeException e) {
-          // A change or a deletion is about to be listed.
-          boolean isOutdated =
-              e.getCode() == ErrorCode.REVISION_CHANGED || e.getCode() == ErrorCode.NOT_FOUND;
-          problem = isOutdated ? "" : describeFile(file) + ": " + e.getMessage();
+          problem = isOutdated(e) ? "" : describeFile(file) + ": " + e.getMessage();
         } finally {
           recordOutcome(queue, file, download, problem);
         }
@@ -257,7 +278,29 @@ final class Fetcher implements AutoCloseable {
     }
   }
 
-  private boolean isFetchable(FileHistory history, VolumeQueue queue) {
+  /** Returns whether a change or a deletion is about to be listed. */
+  private static boolean isOutdated(HometreeException failure) {
+    return failure.getCode() == ErrorCode.REVISION_CHANGED
+        || failure.getCode() == ErrorCode.NOT_FOUND;
+  }
+
+  /** Reads the file from its owner, or else from a predecessor's copy. */
+  private @Nullable Download obtainCopy(FileHistory history, VolumeQueue queue) {
+    if (isCopiedOften(history)) {
+      return null;
+    }
+    try {
+      return isReadable(history, queue) ? fetchFile(history.file(), queue) : inheritCopy(history);
+    } catch (HometreeException e) {
+      Download inherited = isOutdated(e) ? null : inheritCopy(history);
+      if (inherited == null) {
+        throw e;
+      }
+      return inherited;
+    }
+  }
+
+  private boolean isCopiedOften(FileHistory history) {
     long nowMillis = context.clock().millis();
     List<Long> ages =
         history.copies().stream()
@@ -265,10 +308,11 @@ final class Fetcher implements AutoCloseable {
             .map(copy -> Math.abs(nowMillis - copy.copiedMillis()))
             .filter(age -> age < Retention.DAY_MILLIS)
             .toList();
-    if (ages.size() >= MAX_PROMPT_COPIES
-        && Collections.min(ages) < Duration.ofHours(1).toMillis()) {
-      return false;
-    }
+    return ages.size() >= MAX_PROMPT_COPIES
+        && Collections.min(ages) < Duration.ofHours(1).toMillis();
+  }
+
+  private boolean isReadable(FileHistory history, VolumeQueue queue) {
     if (isOnline(queue)) {
       return true;
     }
@@ -288,40 +332,101 @@ final class Fetcher implements AutoCloseable {
   private Download fetchFile(Id file, VolumeQueue queue) {
     OpenedFile source = context.content().getBackupTransfers().openOriginal(file, isOnline(queue));
     try (ChunkReader reader = source.reader()) {
-      Revision revision = source.revision();
-      long size = revision.body().size();
-      requireSpace(size);
-      StagedFile staged = store.getDirectory().stageFile();
-      try {
-        int[] checksums = copyBlocks(reader, size, staged);
-        byte[] digest = staged.finish(revision.body().modifiedMillis());
-        byte[] recorded =
-            Fingerprint.findSha256(
-                context.replica().getSnapshot(), file, revision.contentVersion());
-        if (recorded != null && !Arrays.equals(recorded, digest)) {
-          // The owner gives the file a new content version if it agrees.
-          var _ = context.content().verifyDigest(file, "it");
-          throw new HometreeException(
-              ErrorCode.DAMAGED_DATA, "its bytes differ from its recorded SHA-256");
-        }
-        return new Download(
-            revision,
-            new Copy(
-                revision.contentVersion(),
-                size,
-                revision.body().modifiedMillis(),
-                reader.getPermissions(),
-                HexFormat.of().formatHex(digest),
-                checksums,
-                context.clock().millis(),
-                "",
-                "",
-                false),
-            staged);
-      } catch (RuntimeException e) {
-        staged.close();
-        throw e;
+      Download download = stageContent(reader, source.revision());
+      byte[] recorded =
+          Fingerprint.findSha256(context.replica().getSnapshot(), file, download.copy().version());
+      if (recorded != null
+          && !HexFormat.of().formatHex(recorded).equals(download.copy().sha256())) {
+        download.file().close();
+        // The owner gives the file a new content version if it agrees.
+        var _ = context.content().verifyDigest(file, "it");
+        throw new HometreeException(
+            ErrorCode.DAMAGED_DATA, "its bytes differ from its recorded SHA-256");
       }
+      return download;
+    }
+  }
+
+  /** Duplicates the copy, so that each history expires and is verified on its own. */
+  private @Nullable Download inheritCopy(FileHistory history) {
+    Predecessors.Match match = predecessors.findMatch(history);
+    if (match == null) {
+      return null;
+    }
+    Copy source = match.version().copy();
+    Revision revision = match.revision();
+    int permissions =
+        RecordedPermissions.findPermissions(
+            context.replica().getSnapshot(),
+            match.version().history().file(),
+            source.version(),
+            source.permissions());
+    // Only a file that kept its mtime is likely to have kept its permissions.
+    if (match.isEqual() && source.modifiedMillis() != revision.body().modifiedMillis()) {
+      permissions &= 0700;
+    }
+    try (CopyReader reader = store.openCopy(source, permissions, () -> {})) {
+      if (reader == null) {
+        return null;
+      }
+      Download download =
+          match.isEqual()
+              ? stageContent(reader, revision)
+              : stageContent(
+                  reader,
+                  revision,
+                  source.version(),
+                  source.size(),
+                  source.modifiedMillis(),
+                  match.version().span().ending());
+      if (!download.copy().sha256().equals(source.sha256())) {
+        download.file().close();
+        return null;
+      }
+      return download;
+    }
+  }
+
+  private Download stageContent(ChunkReader reader, Revision revision) {
+    return stageContent(
+        reader,
+        revision,
+        revision.contentVersion(),
+        revision.body().size(),
+        revision.body().modifiedMillis(),
+        null);
+  }
+
+  private Download stageContent(
+      ChunkReader reader,
+      Revision revision,
+      Id version,
+      long size,
+      long modifiedMillis,
+      Retention.@Nullable Time formerEnding) {
+    requireSpace(size);
+    StagedFile staged = store.getDirectory().stageFile();
+    try {
+      int[] checksums = copyBlocks(reader, size, staged);
+      String sha256 = HexFormat.of().formatHex(staged.finish(modifiedMillis));
+      return new Download(
+          revision,
+          new Copy(
+              version,
+              size,
+              modifiedMillis,
+              reader.getPermissions(),
+              sha256,
+              checksums,
+              context.clock().millis(),
+              "",
+              "",
+              false),
+          staged,
+          formerEnding);
+    } catch (RuntimeException e) {
+      staged.close();
+      throw e;
     }
   }
 

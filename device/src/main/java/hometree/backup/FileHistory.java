@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -238,6 +239,41 @@ record FileHistory(
                 .toList())
         .withCopies(
             copies.stream().filter(copy -> neededVersions.contains(copy.version())).toList());
+  }
+
+  FileHistory mapEndings(UnaryOperator<Retention.Time> mapping) {
+    return withSpans(
+        spans.stream()
+            .map(span ->
+                span.ending() == null
+                    ? span
+                    : span.close(span.toMillis(), mapping.apply(span.ending())))
+            .toList());
+  }
+
+  /** Prepends an empty span of {@code version}, whose copy is then the last good version. */
+  FileHistory prependVersion(Id version, Retention.Time ending) {
+    Span first = spans.getFirst();
+    Span empty =
+        first
+            .withPlacement(first.placement().withVersion(version))
+            .close(first.fromMillis(), ending);
+    return withSpans(Stream.concat(Stream.of(empty), spans.stream()).toList());
+  }
+
+  /**
+   * Gives the spans of each version that differs from {@code copy} only in its ID that of {@code
+   * copy}.
+   */
+  FileHistory joinVersions(Copy copy) {
+    List<Id> equals = streamVersions().filter(copy::isEquivalent).map(Copy::version).toList();
+    return withSpans(
+        spans.stream()
+            .map(span ->
+                equals.contains(span.version())
+                    ? span.withPlacement(span.placement().withVersion(copy.version()))
+                    : span)
+            .toList());
   }
 
   FileHistory withCopies(List<Copy> newCopies) {

@@ -1,14 +1,12 @@
 package hometree.backup;
 
 import hometree.index.Household;
-import hometree.index.ReplicaSnapshot;
 import hometree.managed.ManagedDirectory;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.model.VersionVector;
-import hometree.model.Volume;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import java.time.Duration;
@@ -18,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,18 +38,20 @@ final class OpenBackup implements AutoCloseable {
   private final BackupContext context;
   private final Planner planner;
   private final Fetcher fetcher;
+  private final Expirer expirer;
   private final BooleanSupplier isCancelled;
   private Backup backup;
   private @Nullable VersionVector plannedVector;
   private long nextPlanNanos;
   private long countedNanos;
-  private long expiredDay = Long.MIN_VALUE;
-  private long expiredNanos;
   private String sourceProblem = "";
   private boolean isStale;
 
   /** A first plan publishes every copy. A backup that cannot plan does so separately. */
   private boolean isPublished;
+
+  /** Their files' versions are published as copies. */
+  private Set<Id> volumesOfRetiredDevices;
 
   OpenBackup(
       BackupContext context,
@@ -67,8 +69,11 @@ final class OpenBackup implements AutoCloseable {
               context.clock().millis(), context.replica().getSnapshot().getHousehold());
     }
     planner = new Planner(context, store, backup.volume(), this::publishHistories);
-    fetcher = new Fetcher(context, store, onProgress);
+    Predecessors predecessors = new Predecessors(context, store.catalog.index, backup.id());
+    fetcher = new Fetcher(context, store, predecessors, onProgress);
+    expirer = new Expirer(context, store.catalog, predecessors, this::saveHistories);
     scrubber = new Scrubber(context, store, onProgress);
+    volumesOfRetiredDevices = listVolumesOfRetiredDevices();
     countedNanos = context.scheduler().getMonotonicNanos();
     nextPlanNanos = countedNanos;
   }
@@ -83,12 +88,21 @@ final class OpenBackup implements AutoCloseable {
     if (backup.keepDays() > getRetention().getKeepDays()) {
       setKeepDays(backup.keepDays());
     }
+    store.catalog.index.indexVersions();
+    if (plannedVector == null
+        && !backup.isStopped()
+        && store.getDirectory().readUsableBytes() < Fetcher.RESERVED_BYTES) {
+      expirer.expireBeforePlan(backup);
+    }
     if (nowNanos - nextPlanNanos >= 0) {
       updatePlan();
     }
-    if (!isPublished && (backup.isStopped() || !sourceProblem.isEmpty())) {
+    Set<Id> volumes = listVolumesOfRetiredDevices();
+    if ((!isPublished && (backup.isStopped() || !sourceProblem.isEmpty()))
+        || !volumes.equals(volumesOfRetiredDevices)) {
       CopyPublisher.publishCatalog(context.replica(), backup, store.catalog);
       isPublished = true;
+      volumesOfRetiredDevices = volumes;
     }
     if (!backup.isStopped()) {
       fetcher.startDownloads();
@@ -96,8 +110,9 @@ final class OpenBackup implements AutoCloseable {
       fetcher.startDownloads();
     }
     boolean isScrubbing = scrubber.advanceScrub(this::saveHistories);
-    if (isPlanCurrent()) {
-      expireVersions();
+    expirer.checkLosses();
+    if (isPlanCurrent() && !backup.isStopped() && sourceProblem.isEmpty()) {
+      expirer.expireIfDue();
     }
     String problem =
         backup.isStopped() ? "" : sourceProblem.isEmpty() ? fetcher.getProblem() : sourceProblem;
@@ -121,7 +136,11 @@ final class OpenBackup implements AutoCloseable {
     sourceProblem = source == null ? backup.describeMissingSource() : "";
     try {
       if (source != null) {
+        long versionCount = store.catalog.state.versionCount;
         planner.updateCatalog(view, source, isCancelled);
+        if (store.catalog.state.versionCount > versionCount) {
+          fetcher.noteNewVersions(store.catalog.state.versionCount - versionCount);
+        }
       }
     } catch (HometreeException e) {
       if (e.getCode() != ErrorCode.INVALID_REQUEST) {
@@ -177,13 +196,21 @@ final class OpenBackup implements AutoCloseable {
             ErrorCode.OWNER_UNREACHABLE, "the backup's volume is no longer available"));
   }
 
+  private Set<Id> listVolumesOfRetiredDevices() {
+    Household household = context.replica().getSnapshot().getHousehold();
+    return household.volumes().entrySet().stream()
+        .filter(entry -> !household.isActive(entry.getValue().host()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
   private Retention getRetention() {
     return store.catalog.state.retention;
   }
 
   private void saveSettings() {
     store.catalog.saveHistories(List.of());
-    expiredDay = Long.MIN_VALUE;
+    expirer.reset();
   }
 
   private boolean isPlanCurrent() {
@@ -211,12 +238,16 @@ final class OpenBackup implements AutoCloseable {
       List<FileHistory> histories = new ArrayList<>();
       Map<Id, CopyStore.Arrival> arrivals = new LinkedHashMap<>();
       for (Fetcher.Download download : downloads) {
-        FileHistory history = findRecipient(download.revision());
+        FileHistory history = findRecipient(download);
         if (history != null) {
           Copy copy = download.copy();
+          // The predecessor's copy has the same version, and can have the same path and date.
+          String directory = download.formerEnding() == null ? "" : history.file() + "/";
           String path =
               BackupLayout.toVersionPath(
-                  history.spans().getLast().path(), copy.version(), copy.copiedMillis());
+                  directory + history.spans().getLast().path(),
+                  copy.version(),
+                  copy.copiedMillis());
           histories.add(history);
           arrivals.put(
               history.file(), new CopyStore.Arrival(copy.withVersionPath(path), download.file()));
@@ -225,20 +256,48 @@ final class OpenBackup implements AutoCloseable {
       List<FileHistory> saved =
           store.saveHistories(histories, arrivals, refusal -> problems.add(refusal.getMessage()));
       CopyPublisher.publishCopies(context.replica(), backup, saved);
+      joinEqualVersions(saved);
     } finally {
       fetcher.finishDownloads(downloads, problems.getLast());
     }
   }
 
-  /** Returns the history that lacks the content of {@code revision}, or null. */
-  private @Nullable FileHistory findRecipient(Revision revision) {
+  /** Files whose bytes have returned, as from a restore onto a new disk, were not overwritten. */
+  private void joinEqualVersions(List<FileHistory> histories) {
+    List<FileHistory> joined = new ArrayList<>();
+    boolean hasEqualBytes = false;
+    for (FileHistory history : histories) {
+      Copy copy = history.findNewestIntactCopy();
+      if (copy != null
+          && !history.needsCopy()
+          && history
+              .streamVersions()
+              .anyMatch(each -> !each.equals(copy) && each.sha256().equals(copy.sha256()))) {
+        hasEqualBytes = true;
+        joined.add(history.joinVersions(copy));
+      }
+    }
+    if (hasEqualBytes) {
+      // The catalog must stop naming a copy before that is deleted.
+      store.catalog.saveHistories(joined);
+      saveHistories(joined.stream().map(history -> history.expireSpans(_ -> false)).toList());
+      expirer.recheckLosses();
+    }
+  }
+
+  /** Returns the history that lacks the content of {@code download}, with a span of it, or null. */
+  private @Nullable FileHistory findRecipient(Fetcher.Download download) {
+    Revision revision = download.revision();
     FileHistory history = store.catalog.index.findHistory(revision.key().subject());
-    Id version = revision.contentVersion();
+    Id version = download.copy().version();
     if (history == null || history.hasIntactCopy(version)) {
       return null;
     }
     if (history.spans().stream().anyMatch(span -> span.version().equals(version))) {
       return history;
+    }
+    if (download.formerEnding() != null) {
+      return history.prependVersion(version, download.formerEnding());
     }
     // A file that keeps growing is always newer on its disk than in the plan.
     Revision planned =
@@ -250,46 +309,5 @@ final class OpenBackup implements AutoCloseable {
                 || !context.replica().getSnapshot().covers(revision.id()))
         ? planner.recordFetchedRevision(history, revision)
         : null;
-  }
-
-  /** Runs once a day. Nothing expires while the backup is stopped or cannot see its source. */
-  private void expireVersions() {
-    ReplicaSnapshot snapshot = context.replica().getSnapshot();
-    Household household = snapshot.getHousehold();
-    long day = household.referenceDate().toEpochDay();
-    if (backup.isStopped()
-        || !sourceProblem.isEmpty()
-        || (day == expiredDay && countedNanos - expiredNanos < Duration.ofDays(1).toNanos())) {
-      return;
-    }
-    Retention.Time now = getRetention().getTime(context.clock().millis(), household);
-    store.catalog.index.forEachPage(page -> {
-      List<FileHistory> changed = new ArrayList<>();
-      for (FileHistory history : page) {
-        FileHistory kept =
-            history.expireSpans(span -> getRetention().isExpired(span, now, household));
-        if (kept.spans().size() < history.spans().size() && !isSourceLost(snapshot, history)) {
-          changed.add(kept);
-          CatalogState state = store.catalog.state;
-          history.spans().stream()
-              .filter(span -> !kept.spans().contains(span))
-              .forEach(span ->
-                  state.completeSinceMillis = Math.max(state.completeSinceMillis, span.toMillis()));
-        }
-      }
-      saveHistories(changed);
-    });
-    store.catalog.saveHistories(List.of()); // Saves the running time.
-    expiredDay = day;
-    expiredNanos = countedNanos;
-  }
-
-  /** Returns whether the file's volume was removed, or its device retired. */
-  private boolean isSourceLost(ReplicaSnapshot snapshot, FileHistory history) {
-    Household household = snapshot.getHousehold();
-    Volume volume = household.volumes().get(history.volume());
-    return volume == null
-        || household.retiredVolumes().contains(history.volume())
-        || !household.isActive(volume.host());
   }
 }

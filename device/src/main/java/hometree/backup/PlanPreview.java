@@ -40,7 +40,12 @@ final class PlanPreview {
       return;
     }
     SourceComparison created =
-        new SourceComparison(view, files, changes, new Retention.Time(context.clock().millis(), 0));
+        new SourceComparison(
+            view,
+            files,
+            changes,
+            new Retention.Time(
+                context.clock().millis(), catalog.state.retention.getRunningMillis()));
     comparison = created;
     for (IdSet entries = created.listAllEntries(catalog.index); !entries.isEmpty(); ) {
       Id file = entries.takeFirst();

@@ -44,9 +44,6 @@ final class Planner {
 
   private long skippedMillis = Long.MAX_VALUE;
 
-  /** The size of the source before the changes of the running plan. */
-  private long fileCount;
-
   /** {@code onCompared} receives the saved histories of the entries that a plan has examined. */
   Planner(
       BackupContext context,
@@ -79,11 +76,6 @@ final class Planner {
         new UnseenChanges(
             snapshot, state.position, plannedRows == null ? 0 : plannedRows.findNextRow(snapshot));
     SourceComparison comparison = new SourceComparison(view, files, changes, getTime());
-    long newFileCount =
-        files.listings.stream().mapToLong(listing -> listing.rows().getLongCardinality()).sum();
-    if (recordsByFolder == null) {
-      fileCount = newFileCount;
-    }
     // A rebuilt index numbers the records anew.
     int newRebuildCount = context.replica().getRebuildCount();
     Map<String, RoaringBitmap> newRecords = listRecords(snapshot.getTable(), files);
@@ -117,7 +109,6 @@ final class Planner {
             ? Long.MAX_VALUE
             : Math.min(skippedMillis, changes.getTimes().start());
     recordsByFolder = newRecords;
-    fileCount = newFileCount;
     plannedRows = PlannedRows.of(snapshot);
     rebuildCount = newRebuildCount;
   }
@@ -125,7 +116,6 @@ final class Planner {
   /** Returns {@code history} with the content of {@code revision}, which is not yet listed here. */
   FileHistory recordFetchedRevision(FileHistory history, Revision revision) {
     Retention.Time now = getTime();
-    recordLoss(history, now);
     FileHistory result = history.withOrigin(history.volume(), revision.id());
     for (Span span : history.streamOpenSpans().toList()) {
       long sinceMillis = Math.max(span.fromMillis(), revision.timestamp());
@@ -187,22 +177,10 @@ final class Planner {
     if (!history.equals(stored)) {
       changedBatch.add(history);
     }
-    if (stored != null && stored.streamOpenSpans().anyMatch(span -> hasLost(history, span))) {
-      recordLoss(stored, getTime());
-    }
-  }
-
-  private static boolean hasLost(FileHistory history, Span formerSpan) {
-    return history.streamOpenSpans().noneMatch(span -> span.version().equals(formerSpan.version()));
-  }
-
-  private void recordLoss(FileHistory history, Retention.Time now) {
-    store.catalog.state.retention.recordLoss(history, fileCount, now);
   }
 
   private Retention.Time getTime() {
-    return store.catalog.state.retention.getTime(
-        context.clock().millis(), context.replica().getSnapshot().getHousehold());
+    return ClockReadings.readTime(context, store.catalog.state.retention.getRunningMillis());
   }
 
   /**

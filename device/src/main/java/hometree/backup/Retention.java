@@ -11,22 +11,31 @@ import java.time.Duration;
  */
 final class Retention {
   /**
-   * An instant by two clocks.
+   * An instant by the host's clocks and by those of the other devices.
    *
    * @param runningMillis for how long hosts have had the backup attached, by their monotonic clocks
+   * @param otherDay the latest epoch day that the clock of another device is known to have shown
+   * @param isConfirmed whether such a clock was read at or after this instant
    */
-  record Time(long wallMillis, long runningMillis) {}
+  record Time(long wallMillis, long runningMillis, long otherDay, boolean isConfirmed) {
+    /** An instant of which only the host's clocks are known, as in format 1. */
+    Time(long wallMillis, long runningMillis) {
+      this(wallMillis, runningMillis, Math.floorDiv(wallMillis, DAY_MILLIS), false);
+    }
+  }
 
   static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
+  // Format 1 has only the first flag.
+  private static final int IS_SUSPENDED = 1;
+  private static final int HAS_SETTLED_TIME = 2;
+
   private int keepDays;
   private long runningMillis;
-  private boolean isSuspended;
+  private long settledMillis = -1;
 
-  /** The start of the day in which {@link #lostFileCount} files were overwritten or deleted. */
-  private long windowStartMillis;
-
-  private long lostFileCount;
+  /** The change that has suspended expiry, or {@link LossCounts.Window#NONE}. */
+  private LossCounts.Window suspension = LossCounts.Window.NONE;
 
   int getKeepDays() {
     return keepDays;
@@ -36,89 +45,90 @@ final class Retention {
     keepDays = days;
   }
 
+  long getRunningMillis() {
+    return runningMillis;
+  }
+
   void addRunningTime(long millis) {
     runningMillis += millis;
   }
 
-  /** The household's date keeps a clock that is behind from making a version look older. */
-  Time getTime(long wallMillis, Household household) {
-    return new Time(
-        Math.max(wallMillis, getReferenceMillis(household) - DAY_MILLIS), runningMillis);
+  /** Returns the running time up to which losses were accepted, or have expired. */
+  long getSettledMillis() {
+    return settledMillis;
   }
 
-  /**
-   * Counts {@code history}, before its change, as overwritten or deleted. Within a day, more than
-   * half of at least 3 files, a fifth of at least 10, or 10,000 suspend expiry.
-   */
-  void recordLoss(FileHistory history, long fileCount, Time now) {
-    if (!isSuspended && Math.abs(now.wallMillis() - windowStartMillis) > DAY_MILLIS) {
-      windowStartMillis = now.wallMillis();
-      lostFileCount = 0;
+  void settleLosses(long untilRunningMillis) {
+    settledMillis = Math.max(settledMillis, untilRunningMillis);
+    runningMillis = Math.max(runningMillis, settledMillis + 1);
+  }
+
+  /** Suspends expiry if {@code losses} has an unusual window. */
+  void suspendIfUnusual(LossCounts losses) {
+    LossCounts.Window window = losses.findWorstWindow(LossCounts.Window::isUnusual);
+    if (window.lostCount() > suspension.lostCount()) {
+      suspension = window;
     }
-    boolean isCounted =
-        history.spans().stream()
-            .anyMatch(span ->
-                span.ending() != null
-                    && span.ending().wallMillis() >= windowStartMillis
-                    && history
-                        .streamVersions()
-                        .anyMatch(copy -> copy.version().equals(span.version())));
-    if (!isCounted && !history.copies().isEmpty()) {
-      lostFileCount++;
+  }
+
+  /** Ends a suspension whose files have turned out to have their former bytes. */
+  void resumeIfUsual(LossCounts losses) {
+    long lostCount = losses.findWorstWindow(_ -> true).lostCount();
+    if (!new LossCounts.Window(lostCount, suspension.fileCount()).isUnusual()) {
+      suspension = losses.findWorstWindow(LossCounts.Window::isUnusual);
     }
-    isSuspended |=
-        (lostFileCount >= 3 && 2 * lostFileCount > fileCount)
-            || (lostFileCount >= 10 && 5 * lostFileCount >= fileCount)
-            || lostFileCount >= 10_000;
   }
 
   long getSuspendingFileCount() {
-    return isSuspended ? lostFileCount : 0;
+    return suspension.lostCount();
   }
 
   void acceptLosses() {
-    isSuspended = false;
-    windowStartMillis = 0;
-    lostFileCount = 0;
+    suspension = LossCounts.Window.NONE;
+    settleLosses(runningMillis);
   }
 
   /**
-   * Returns whether the retention has passed since {@code span} ended: in running time, or by the
-   * clocks of this device and of another one. One wrong clock therefore expires nothing.
+   * Returns whether the retention has passed since {@code span} ended: in running time, or between
+   * two dates that the clocks of this device and of another one bound. One wrong clock, at either
+   * end, therefore expires nothing.
    */
-  boolean isExpired(Span span, Time now, Household household) {
+  boolean isExpired(Span span, ClockReadings now) {
     Time ending = span.ending();
-    if (ending == null || isSuspended) {
-      return false;
-    }
-    long keepMillis = keepDays * DAY_MILLIS;
-    boolean hasSecondClock =
-        household.presences().keySet().stream().filter(household::isActive).count() > 1;
-    return now.runningMillis() - ending.runningMillis() >= keepMillis
-        || (hasSecondClock
-            && Math.min(now.wallMillis(), getReferenceMillis(household)) - ending.wallMillis()
-                >= keepMillis);
+    return ending != null
+        && getSuspendingFileCount() == 0
+        && (runningMillis - ending.runningMillis() >= keepDays * DAY_MILLIS
+            || (ending.isConfirmed() && now.countAgreedDaysSince(ending) >= keepDays));
   }
 
   /** Returns {@code wallMillis}, unless that clock is days ahead of the household's date. */
   static long limitToHouseholdDate(long wallMillis, Household household) {
-    return Math.min(wallMillis, getReferenceMillis(household) + 2 * DAY_MILLIS);
-  }
-
-  private static long getReferenceMillis(Household household) {
-    return household.referenceDate().toEpochDay() * DAY_MILLIS;
+    return Math.min(wallMillis, (household.referenceDate().toEpochDay() + 2) * DAY_MILLIS);
   }
 
   void encode(ByteWriter writer) {
-    writer.writeVarint(keepDays).writeVarint(runningMillis).writeBoolean(isSuspended);
-    writer.writeSignedVarint(windowStartMillis).writeVarint(lostFileCount);
+    writer.writeVarint(keepDays).writeVarint(runningMillis);
+    writer.writeByte(HAS_SETTLED_TIME | (getSuspendingFileCount() > 0 ? IS_SUSPENDED : 0));
+    writer.writeSignedVarint(settledMillis).writeVarint(suspension.lostCount());
+    writer.writeVarint(suspension.fileCount());
   }
 
   void decode(ByteReader reader) {
     keepDays = reader.readCount(Backup.MAX_KEEP_DAYS);
     runningMillis = reader.readVarint();
-    isSuspended = reader.readBoolean();
-    windowStartMillis = reader.readSignedVarint();
-    lostFileCount = reader.readVarint();
+    int flags = reader.readByte();
+    settledMillis = reader.readSignedVarint();
+    long lostCount = reader.readVarint();
+    if ((flags & HAS_SETTLED_TIME) != 0) {
+      suspension = new LossCounts.Window(lostCount, reader.readVarint());
+      return;
+    }
+    // Format 1 has the start and the count of a fixed window, which an acceptance has reset.
+    boolean isSuspended = (flags & IS_SUSPENDED) != 0;
+    suspension = isSuspended ? new LossCounts.Window(lostCount, 0) : LossCounts.Window.NONE;
+    settledMillis = -1;
+    if (!isSuspended) {
+      settleLosses(lostCount == 0 ? runningMillis : runningMillis - DAY_MILLIS);
+    }
   }
 }

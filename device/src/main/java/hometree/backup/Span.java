@@ -23,6 +23,7 @@ record Span(
   private static final int IS_CLOSED = 1;
   private static final int IS_UNCERTAIN = 2;
   private static final int HAS_PARENT = 4;
+  private static final int HAS_OTHER_DAY = 8;
 
   static Span open(String folder, Placement placement, long fromMillis) {
     return new Span(folder, placement, false, fromMillis, Long.MAX_VALUE, null);
@@ -73,7 +74,7 @@ record Span(
     writer
         .writeSignedVarint(span.fromMillis)
         .writeByte(
-            (span.isOpen() ? 0 : IS_CLOSED)
+            (span.isOpen() ? 0 : IS_CLOSED | HAS_OTHER_DAY)
                 | (span.isUncertain ? IS_UNCERTAIN : 0)
                 | (parent.isNone() ? 0 : HAS_PARENT));
     if (!parent.isNone()) {
@@ -83,7 +84,9 @@ record Span(
       writer
           .writeSignedVarint(span.toMillis)
           .writeSignedVarint(span.ending.wallMillis())
-          .writeVarint(span.ending.runningMillis());
+          .writeVarint(span.ending.runningMillis())
+          .writeSignedVarint(span.ending.otherDay())
+          .writeBoolean(span.ending.isConfirmed());
     }
   }
 
@@ -96,10 +99,17 @@ record Span(
     Id parent = (flags & HAS_PARENT) == 0 ? Id.NONE : reader.readId();
     Span span = open(folder, new Placement(path, parent, version), fromMillis);
     span = (flags & IS_UNCERTAIN) == 0 ? span : span.markUncertain();
-    return (flags & IS_CLOSED) == 0
-        ? span
-        : span.close(
-            reader.readSignedVarint(),
-            new Retention.Time(reader.readSignedVarint(), reader.readVarint()));
+    if ((flags & IS_CLOSED) == 0) {
+      return span;
+    }
+    long toMillis = reader.readSignedVarint();
+    long wallMillis = reader.readSignedVarint();
+    long runningMillis = reader.readVarint();
+    return span.close(
+        toMillis,
+        (flags & HAS_OTHER_DAY) == 0
+            ? new Retention.Time(wallMillis, runningMillis)
+            : new Retention.Time(
+                wallMillis, runningMillis, reader.readSignedVarint(), reader.readBoolean()));
   }
 }

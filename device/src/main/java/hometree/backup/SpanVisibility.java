@@ -20,6 +20,12 @@ record SpanVisibility(BackupContext context, String backupId, DeviceId reader)
         || (volume != null && volume.host().equals(reader))) {
       return true;
     }
+    return isShared(history, span);
+  }
+
+  /** Returns whether every member may read {@code span}. */
+  boolean isShared(FileHistory history, Span span) {
+    ReplicaSnapshot snapshot = context.replica().getSnapshot();
     Id parent = span.placement().parent();
     return !Exclusions.isExcluded(snapshot, history.file())
         && (parent.isNone()

@@ -1,0 +1,46 @@
+# When a backup's versions expire
+
+Six scripts of the independent test removed a last good version early. They had three causes: the guard, the clock, and copies that belong to one file ID.
+
+## The guard
+
+It was a counter that the planner incremented, over a fixed day, divided by the rows of all listings.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| 25 hourly counters in each segment, over the smallest size of the day | A backup of a directory that is filled later has the divisor 0, so three edits suspend it. A loss cannot be taken back when equal bytes arrive |
+| A list of the last day's losses | Up to 10,000 entries in every segment. It forgets the first half of an overwrite whose second half arrives days later |
+| Counts that are derived from the histories, per hour | Chosen. Each history adds intervals to a difference array, and subtracts them when it is replaced. Nothing new is stored but the suspension and the running time of the last acceptance |
+
+A window counts only the files that existed in its first hour, in both numerator and divisor. A loss counts at the owner's time and at the host's.
+Hours make the day 24 to 25 hours long. The first version counted a file and its replacement under another name twice if both were of one hour; such a file now counts only as lost.
+Files that were added in the same hour as the overwritten ones, and after the backup began, still share their divisor.
+
+A purely derived suspension could end by itself, when a volume with old files joins the source. So it is stored, with its divisor, and only equal bytes or a person end it.
+
+## The clock
+
+The reference date was taken for a second clock, but it can be the host's. Both ends of the retention need a second reading.
+
+| Option for the start (only the last was built) | Verdict |
+|---|---|
+| The owner's timestamp | The owner can be the host |
+| The latest date that another device has published | It is stale after both were off, which is when a clock without a battery is slow |
+| The measured clock of a connected device, or else the next date that one publishes | Chosen. A fast clock then only delays expiry, and the running time bounds that delay |
+
+An ending of format 1 has no second reading. Its days count from the first date after it that the upgraded host sees, so it can stay for one more retention. Its running time is unchanged.
+
+## Succession
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Look the copy up when it is read | Publishing, scrubbing and `current/` would each need the reverse link |
+| Move the copy to the new file | A restore of an earlier time would lack it |
+| Duplicate it, when the owner cannot supply the file | Chosen. It takes the space that the download would have taken. On a full disk the version only stays, and `--before` restores it |
+
+The index has up to four keys for each version, and none for a current copy. Keeping a version takes less evidence than restoring it under a new ID: a wrong guess there only costs space.
+
+## A full disk
+
+A reserve file that is deleted for the plan was rejected: the program that filled the disk takes that space too. Expiring without a plan would miss an unrecorded mass overwrite.
+So expiry reads the plan's preview, and skips the files that it changes.
