@@ -1,6 +1,9 @@
 package hometree.upload;
 
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
 import hometree.upload.FileCommitter.PendingFile;
 import java.io.IOException;
@@ -46,8 +49,15 @@ final class HostedVolume {
       }
       case Operation.Write write -> {
         UploadPaths.requireWritable(uploader, write.file().path());
+        Id directoryId = findDirectoryId(uploader);
         yield receiver.receiveFile(
-            uploader, write, body, (file, content) -> commitFile(request, write, file, content));
+            uploader,
+            write,
+            body,
+            (file, content) -> {
+              requireDirectory(uploader, directoryId);
+              return commitFile(request, write, file, content);
+            });
       }
       case Operation.CreateDirectory creation -> {
         UploadPaths.requireWritable(uploader, creation.path());
@@ -85,6 +95,23 @@ final class HostedVolume {
   void expireState() {
     versions.clearUsage();
     receiver.expireTransfers();
+  }
+
+  private Id findDirectoryId(Uploader uploader) {
+    Revision entry = host.readRecords().findEntry(uploader.directory());
+    return entry == null ? Id.NONE : entry.key().subject();
+  }
+
+  /** The commit would otherwise create the former path again, outside the client's grant. */
+  private void requireDirectory(Uploader uploader, Id expectedId) {
+    if (!uploader.directory().isRoot()
+        && (!findDirectoryId(uploader).equals(expectedId)
+            || host.disk().readAttributes(uploader.directory()) == null)) {
+      throw new HometreeException(
+          ErrorCode.EDIT_CONFLICT,
+          "the upload directory \"%s\" was moved during the upload; send the file again"
+              .formatted(uploader.directory()));
+    }
   }
 
   private Reply commitFile(
