@@ -76,6 +76,11 @@ public final class ChangeLog {
 
   /** Applies all changes to a new index in a random order that respects their dependencies. */
   public ReplicaSnapshot replayShuffled(Random random) {
+    return replayShuffled(random, 0);
+  }
+
+  /** Omits up to {@code maxOmittedCount} of the last changes, as a device that is behind does. */
+  ReplicaSnapshot replayShuffled(Random random, int maxOmittedCount) {
     IndexWriter other = createIndex(PageAllocator.HEAP);
     List<Deque<Change>> queues = new ArrayList<>();
     for (long stream : STREAMS) {
@@ -83,7 +88,7 @@ public final class ChangeLog {
           new ArrayDeque<>(
               changes.stream().filter(c -> c.revision().id().stream() == stream).toList()));
     }
-    while (queues.stream().anyMatch(queue -> !queue.isEmpty())) {
+    while (queues.stream().mapToInt(Deque::size).sum() > maxOmittedCount) {
       Deque<Change> queue = queues.get(random.nextInt(queues.size()));
       for (int count = random.nextInt(200);
           count > 0 && !queue.isEmpty() && isReady(other, queue.element());

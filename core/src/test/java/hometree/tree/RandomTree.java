@@ -120,7 +120,12 @@ public final class RandomTree {
 
   /** Returns the view of a device that has received the same changes in another order. */
   public TreeReader openPeerView(List<String> folderIds) {
-    ReplicaSnapshot snapshot = household.log.replayShuffled(random);
+    return openPeerView(folderIds, 0);
+  }
+
+  /** Returns the view of a device that also lacks up to {@code maxOmittedCount} changes. */
+  public TreeReader openPeerView(List<String> folderIds, int maxOmittedCount) {
+    ReplicaSnapshot snapshot = household.log.replayShuffled(random, maxOmittedCount);
     return openView(createIndex(() -> snapshot), folderIds);
   }
 

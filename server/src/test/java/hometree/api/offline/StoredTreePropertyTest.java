@@ -1,6 +1,7 @@
 package hometree.api.offline;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static hometree.api.offline.DeltaResponses.encodeDelta;
+import static hometree.api.offline.DeltaResponses.encodeEarlyRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -21,11 +22,9 @@ import hometree.tree.SortKey;
 import hometree.tree.TreeReader;
 import hometree.tree.name.TreePaths;
 import hometree.tree.rule.Rule;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.util.ArrayDeque;
@@ -40,7 +39,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -215,43 +213,16 @@ class StoredTreePropertyTest {
     return page.syncTree(request -> {
       boolean isPartial =
           !isScoped && request.contains("\"accepts_partial\":true") && partialRandom.nextBoolean();
+      // The rows may be of any earlier snapshot.
       byte[] response =
-          isPartial ? encodeEarlyRows(request) : encodeDelta(index, request, isScoped);
+          isPartial
+              ? encodeEarlyRows(
+                  earlierIndexes.get(partialRandom.nextInt(earlierIndexes.size())), request)
+              : encodeDelta(index, request, isScoped);
       return random.nextInt(4) == 0
           ? Arrays.copyOf(response, random.nextInt(response.length))
           : response;
     });
-  }
-
-  /** The rows may be of any earlier snapshot. */
-  private byte[] encodeEarlyRows(String request) {
-    PartIndex index = earlierIndexes.get(partialRandom.nextInt(earlierIndexes.size()));
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try {
-      new EarlyRows(index.view.getState()).writeNewBlocks(output, parseRequest(request));
-      return inflateResponse(output);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static DeltaRequest parseRequest(String request) {
-    return DeltaRequest.parseJson(Json.parseObject(request.getBytes(UTF_8), "the request"));
-  }
-
-  private static byte[] inflateResponse(ByteArrayOutputStream output) throws IOException {
-    return new InflaterInputStream(new ByteArrayInputStream(output.toByteArray())).readAllBytes();
-  }
-
-  private static byte[] encodeDelta(PartIndex index, String request, boolean isScoped) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try {
-      new DeltaWriter(index, parseRequest(request))
-          .writeDelta(output, json -> json.writeBooleanField("scoped", isScoped));
-      return inflateResponse(output);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static List<String> listDigests(PartIndex index) {

@@ -20,7 +20,7 @@ const [values, nameValues] = [new Map(), new Map()];
 let syncCount = 0;
 let inventoryText = JSON.stringify({ vectors: {}, parts: {} });
 let [tree, view] = [null, null];
-const cache = new ValueCache({
+const store = {
   readValue: async (key) => values.get(key),
   findIndex: async (key) => values.get(key),
   hasIndex: async (key) => values.has(key),
@@ -31,7 +31,8 @@ const cache = new ValueCache({
     inventoryText = JSON.stringify(inventory);
   },
   reportDamage: () => Promise.reject(new DamagedTreeError()),
-});
+};
+let cache = new ValueCache(store);
 
 async function sendRequest(request) {
   console.log(JSON.stringify({ request: JSON.stringify(request) }));
@@ -83,6 +84,38 @@ const commands = {
     view = await TreeView.open(tree, []);
     await changeIndexes();
     return true;
+  },
+  /** Forgets everything that is not stored. A sync may have been interrupted, so the next one opens the tree. */
+  restart() {
+    [cache, tree, view] = [new ValueCache(store), null, null];
+    return true;
+  },
+  /** Also forgets everything that is stored. */
+  clear() {
+    values.clear();
+    nameValues.clear();
+    syncCount = 0;
+    inventoryText = JSON.stringify({ vectors: {}, parts: {} });
+    return commands.restart();
+  },
+  /** Returns a line for each entry of each listing and of the searches `rules`, with all that the page knows of it. */
+  async dump({ rules }) {
+    const result = [];
+    async function addListing(label, parent, contents) {
+      const query = { limit: Number.MAX_SAFE_INTEGER, months: true };
+      const { locations, ...page } = await readListingPage(view, parent, contents, query);
+      result.push(JSON.stringify([label, page]));
+      for (const location of locations) {
+        const entry = await describeEntry(location);
+        const details = await view.loadAnnotations(location, true);
+        result.push(JSON.stringify([label, entry, details, (await view.findId(entry.id))?.path]));
+        if (parent && entry.type === "directory") await addListing(location.path, location, await view.loadContents(location));
+      }
+    }
+    const root = await view.findPath("/");
+    await addListing("/", root, await view.loadContents(root));
+    for (const rule of rules) await addListing(rule, null, await view.loadMatches(rule));
+    return result;
   },
   async queue({ requests }) {
     view = await TreeView.open(
