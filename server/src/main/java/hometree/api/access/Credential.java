@@ -52,7 +52,7 @@ public record Credential(String token, Route.Role role, Grant grant) {
   }
 
   /** Returns {@code /b/KEY/}. */
-  String getBrowserPath() {
+  public String getBrowserPath() {
     return BROWSER_PATH_PREFIX + deriveSecret("path") + "/";
   }
 

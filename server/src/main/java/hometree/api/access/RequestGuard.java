@@ -176,13 +176,17 @@ public final class RequestGuard {
     String path = String.valueOf(request.getHttpURI().getPath());
     String browserPath = path.substring(0, path.length() - getRoutePath(request).length()) + "/";
     String token = findToken(request, false);
+    if (visitors == null) {
+      return "Bearer";
+    }
     boolean isRevoked =
-        (token != null && visitors != null && token.startsWith(Visitors.TOKEN_PREFIX))
+        (token != null && token.startsWith(Visitors.TOKEN_PREFIX))
             ? visitors.isRevoked(token)
             : browserPath.startsWith(Credential.BROWSER_PATH_PREFIX)
                 && credentials.get().stream()
                     .noneMatch(
-                        known -> Credential.isSameSecret(browserPath, known.getBrowserPath()));
+                        known -> Credential.isSameSecret(browserPath, known.getBrowserPath()))
+                && visitors.isPageRevoked(browserPath);
     return isRevoked ? "Bearer error=\"invalid_token\"" : "Bearer";
   }
 

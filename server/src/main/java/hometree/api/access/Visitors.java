@@ -14,4 +14,7 @@ public interface Visitors {
 
   /** Returns whether {@code token} names a client that has been revoked. */
   boolean isRevoked(String token);
+
+  /** Returns whether the client of this device whose page is at {@code browserPath} is revoked. */
+  boolean isPageRevoked(String browserPath);
 }

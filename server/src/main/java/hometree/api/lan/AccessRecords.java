@@ -14,6 +14,7 @@ import hometree.replica.Replica;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Replicates revocations, changed grants and replaced listeners, so that a device that is restored
@@ -49,6 +50,13 @@ final class AccessRecords {
 
   boolean isRevoked(DeviceId device, String id) {
     return getAnnouncedIds.get().contains(id) || hasRevocationRecord(device, id);
+  }
+
+  /** Returns the clients and listeners that this device has revoked or has been told are. */
+  Stream<String> streamRevokedIds(MemberRecords members) {
+    return Stream.concat(
+        getAnnouncedIds.get().stream(),
+        members.listNames("revoked:" + replica.getDeviceId() + ":").stream());
   }
 
   private boolean hasRevocationRecord(DeviceId device, String id) {

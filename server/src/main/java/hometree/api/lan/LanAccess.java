@@ -274,9 +274,10 @@ public final class LanAccess implements AutoCloseable {
     List<String> ids =
         Stream.concat(
                 Stream.ofNullable(findClient(name)).map(PairedClient::computeId),
-                visitors.listClients().stream()
+                visitors.listRevocableClients().stream()
                     .filter(client -> client.name().equalsIgnoreCase(name))
                     .map(Client::id))
+            .distinct()
             .toList();
     if (ids.isEmpty()) {
       throw new HometreeException(

@@ -60,6 +60,7 @@ final class MemberDirectory {
               client.pairedAt(),
               client.credential().grant(),
               tokenDigests));
+      records.writePage(self, client.credential().getBrowserPath(), client.computeId());
     }
     Listener own =
         new Listener(self, port, hosts, authority.getEncodedCertificate(), listClientIds(settings));

@@ -102,18 +102,50 @@ final class MemberRecords {
 
   /** Returns every client that a member has published, revoked ones included. */
   List<Client> listClients() {
+    return listNames("client:").stream()
+        .map(name -> name.split(":", 2))
+        .flatMap(parts -> Stream.ofNullable(findClient(parts[0], parts[parts.length - 1])))
+        .toList();
+  }
+
+  /** Returns, in order, what follows {@code prefix} in the name of each LAN record that has it. */
+  List<String> listNames(String prefix) {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     RecordTable table = snapshot.getTable();
-    String prefix = Fields.LAN_PREFIX + "client:";
+    String fieldPrefix = Fields.LAN_PREFIX + prefix;
     List<String> fields = new ArrayList<>();
     snapshot.forEachProperty(
         RecordTable.HOUSEHOLD_RECORD, row -> fields.add(table.getField(table.getRecord(row))));
     return fields.stream()
-        .filter(field -> field.startsWith(prefix))
+        .filter(field -> field.startsWith(fieldPrefix))
         .sorted()
-        .map(field -> field.substring(prefix.length()).split(":", 2))
-        .flatMap(parts -> Stream.ofNullable(findClient(parts[0], parts[parts.length - 1])))
+        .map(field -> field.substring(fieldPrefix.length()))
         .toList();
+  }
+
+  /** Records whose page is at {@code browserPath}, which only that client's token shows. */
+  void writePage(DeviceId device, String browserPath, String clientId) {
+    if (findPageClientId(device, browserPath) == null) {
+      writeRecord(
+          "page:" + device + ":" + MemberTokens.computeDigest(browserPath),
+          json -> json.writeStringField("client_id", clientId));
+    }
+  }
+
+  @Nullable String findPageClientId(DeviceId device, String browserPath) {
+    return findPageRecord(device, MemberTokens.computeDigest(browserPath));
+  }
+
+  /** Returns the clients of {@code device} whose pages are recorded. */
+  List<String> listPageClientIds(DeviceId device) {
+    return listNames("page:" + device + ":").stream()
+        .flatMap(digest -> Stream.ofNullable(findPageRecord(device, digest)))
+        .toList();
+  }
+
+  private @Nullable String findPageRecord(DeviceId device, String pathDigest) {
+    return findRecord(
+        "page:" + device + ":" + pathDigest, device, json -> json.requireString("client_id"));
   }
 
   /** Returns null also if {@code deviceId} is malformed. */

@@ -64,6 +64,20 @@ final class VisitingClients implements Visitors {
     return client != null && isRevoked(client);
   }
 
+  @Override
+  public boolean isPageRevoked(String browserPath) {
+    return new RevokedPages(self, members, access)
+        .isRevoked(browserPath, listPendingRevocations.get());
+  }
+
+  /** Includes the pairings that this device has lost in a restore, whose pages keep their data. */
+  List<Client> listRevocableClients() {
+    return members.listClients().stream()
+        .filter(client ->
+            client.device().equals(self) ? !isRevoked(client) : findPairingListener(client) != null)
+        .toList();
+  }
+
   /** Returns the clients that are paired with the other members. */
   List<Client> listClients() {
     return members.listClients().stream()
