@@ -39,6 +39,7 @@ interface QueuedEdit {
     base_values?: BaseValue[];
     edited_at?: string;
     base_deliveries?: string[];
+    base_changes?: string[];
     folder_delivery?: string;
     folder_revisions?: string[];
   };
@@ -48,6 +49,8 @@ interface QueuedEdit {
   /** The changes with which each member has applied it. */
   receipts?: { first: string; last: string }[];
   isReplicated?: boolean;
+  /** Those of `receipts` that two members held. Earlier releases did not store them. */
+  replicatedReceipts?: QueuedEdit["receipts"];
   /** Why the device refused it. */
   error?: string;
 }
@@ -60,11 +63,15 @@ interface BaseValue {
   value?: string;
 }
 
-/** One write of the outbox has only one of these members. */
+/** A write of the outbox that has `added` has no other member. */
 interface OutboxChanges {
   added?: Omit<QueuedEdit, "sequence">[];
-  replaced?: QueuedEdit[];
+  replaced?: Stores["outbox"][];
   deletedSequences?: number[];
+  /** Replaces each remaining edit for which it returns another object. */
+  updateEdit?: (edit: Stores["outbox"]) => Stores["outbox"];
+  /** By key, the values of the object store "state" that the same transaction writes. */
+  state?: Record<string, string>;
 }
 
 /** What the conversion of a write into queued edits reads. */

@@ -1398,6 +1398,7 @@ paths:
                 base_revisions: { type: array, items: { type: string }, description: "The values of `attribute_revisions` that the client had seen" }
                 base_values: { type: array, items: { type: object }, description: "The `revision`, `field`, `value` and the timestamp in `millis` of each base revision, from `history`. If the member lacks that revision, the edit replaces those with the same field, timestamp and value" }
                 base_deliveries: { type: array, items: { type: string }, description: "The `delivery_id`s of earlier edits of `id` whose values the client had shown. If absent, all earlier ones of its queue" }
+                base_changes: { type: array, items: { type: string }, description: "The `receipt`s of those `base_deliveries` that the client no longer sends. List them in `required_changes` too" }
                 seen_entry: { type: object, description: "`path`, `size` and `modified` from `/v1/stat`. With it, an edit of an entry that has gone follows the entry or is listed as missing. For a client that is limited to folders, it applies to the only file in them with that name, size and mtime" }
                 id: { type: string }
                 set: { type: object, description: "As in `/v1/edits`" }
@@ -1408,7 +1409,7 @@ paths:
                 folder_delivery: { type: string, description: "The `delivery_id` of a `create_folder`. If that created a folder, it replaces `folder` in `link` and `unlink`, and a `folder_id` that the member lacks" }
                 seen_ancestor: { type: object, description: "`id` and `path` of a folder above `folder`. With it, `folder` follows a move of that folder" }
                 folder_revisions: { type: array, items: { type: string }, description: "The `attribute_revisions.location` of that folder and its ancestors. With it, a link also keeps a folder whose deletion the client had not seen and which is still shown for a subfolder" }
-                required_changes: { type: array, items: { type: string }, description: "The IDs and revisions that the edit refers to or must follow, except those that `base_deliveries` and `folder_delivery` wrote. With it and `edited_at`, a member that is behind the session applies the edit if it has these changes and those deliveries. Its only refusal is `replica_behind`" }
+                required_changes: { type: array, items: { type: string }, description: "The IDs and revisions that the edit refers to or must follow, except those that `base_deliveries` and `folder_delivery` wrote. With it and `edited_at`, a member that is behind the session applies the edit if it has these changes and those deliveries. Its only refusal is `replica_behind`. Any other member answers 503 `missing_base` if it lacks one of them that the edit refers to, until every active member is connected and none has it" }
                 required_token: { type: string, description: A session token that such a member must also cover }
                 tree_token: { type: string, description: "The token of the client's stored tree, which counts as part of the session" }
       responses:

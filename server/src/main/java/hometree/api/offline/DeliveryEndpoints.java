@@ -50,12 +50,14 @@ public final class DeliveryEndpoints implements Endpoints {
   private final Tree tree;
   private final SessionGate sessions;
   private final EditLeases leases;
+  private final DeliveryBases bases;
   private final Replica replica;
 
   public DeliveryEndpoints(Node node) {
     this.tree = node.getTree();
     this.sessions = node.getSessionGate();
     this.leases = new EditLeases(tree, node.getReplica());
+    this.bases = new DeliveryBases(node);
     this.replica = node.getReplica();
   }
 
@@ -73,6 +75,7 @@ public final class DeliveryEndpoints implements Endpoints {
             "base_revisions",
             "base_values",
             "base_deliveries",
+            "base_changes",
             "seen_entry",
             "seen_ancestor",
             "action",
@@ -103,6 +106,10 @@ public final class DeliveryEndpoints implements Endpoints {
       }
     }
     sessions.awaitReadable(token, exchange.getQuery().getBoolean(Query.ALLOW_STALE));
+    bases.requireBases(
+        body,
+        parseDelivery(body, exchange.getGrant(), List.of())
+            .resolveBases(replica.getSnapshot(), parseBaseValues(body)));
     applyDelivery(exchange, body, /* isBehind= */ false);
   }
 

@@ -1,7 +1,6 @@
 // Sends API requests and carries the session token from each response to the next request.
 export const SESSION_HEADER = "Hometree-Session";
-const SESSION_KEY_PREFIX = "session:";
-const SESSION_STORAGE_KEY = SESSION_KEY_PREFIX + location.pathname;
+const SESSION_STORAGE_KEY = `session:${location.pathname}`;
 /** Only the LAN listener has TLS. */
 export const IS_PAIRED = location.protocol === "https:";
 /** A phone's session lasts as long as its stored tree. */
@@ -99,16 +98,9 @@ export function getSessionToken() {
   return tokenStorage.getItem(SESSION_STORAGE_KEY);
 }
 
-/** Lets a member answer from an older state than this page has shown. */
-export function clearSessionToken() {
-  tokenStorage.setItem(SESSION_STORAGE_KEY, "");
-}
-
-/** Returns the paths of this origin's pages that have been signed in. */
-export function listSessionPaths() {
-  return Object.keys(tokenStorage)
-    .filter((key) => key.startsWith(SESSION_KEY_PREFIX))
-    .map((key) => key.slice(SESSION_KEY_PREFIX.length));
+/** @param {string} token an empty one lets a member answer from an older state than this page has shown */
+export function setSessionToken(token) {
+  tokenStorage.setItem(SESSION_STORAGE_KEY, token);
 }
 
 /** @type {Transport} */
@@ -143,7 +135,7 @@ export async function sendToDevice(
   // one only if that was sent; a write's token is the only one known to cover the write.
   const token = response.headers.get(SESSION_HEADER);
   if (token && token !== getSessionToken() && (!isRead || sentToken === getSessionToken())) {
-    tokenStorage.setItem(SESSION_STORAGE_KEY, token);
+    setSessionToken(token);
   }
   if (!response.ok) {
     const problem = await response.json();

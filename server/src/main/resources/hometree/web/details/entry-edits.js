@@ -56,7 +56,10 @@ export function getRating(details) {
  */
 export function buildEdit({ id, tags, attribute_revisions: revisions }, changes) {
   const { add_tags: addedTags = [], remove_tags: removedTags = [], set = {} } = changes;
+  // One shown tag stands for all of its spellings.
+  const removedFields = new Set(removedTags.map((tag) => foldCase(`tag:${tag}`)));
   const fields = [
+    ...Object.keys(revisions).filter((field) => removedFields.has(foldCase(field))),
     ...[...addedTags, ...removedTags].map((tag) => `tag:${findTagSpelling(tags, tag) ?? tag}`),
     ...Object.keys(set),
   ];

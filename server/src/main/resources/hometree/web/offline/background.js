@@ -2,19 +2,20 @@
 import { getSessionToken, hasErrorCode, setTransport } from "../core/api.js";
 import { liveState, subscribe } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
-import { readKeys, readValues } from "./database.js";
+import { isStorageFull, readKeys, readValues } from "./database.js";
 import { deleteExcludedFiles } from "./excluded-files.js";
 import { scheduleIndexWrites } from "./index-writer.js";
 import {
   deliverEdits,
   isPending,
+  isWaiting,
   listDeliveredEdits,
   readEdits,
   selectLaterEdits,
 } from "./outbox.js";
 import { restoreOutbox } from "./outbox-store.js";
 import { addPhoneAvailability } from "./phone-availability.js";
-import { syncPins } from "./phone-pins.js";
+import { deleteUnpinnedFiles, syncPins } from "./phone-pins.js";
 import { pinState } from "./pin-store.js";
 import { registerServiceWorker, updateServiceWorker } from "./registration.js";
 import { deleteDataIfRevoked } from "./revocation.js";
@@ -35,6 +36,8 @@ const FILE_CHECK_INTERVAL_MILLIS = 10_000;
 const PIN_RETRY_DELAY_MILLIS = 30_000;
 
 export const phoneState = {
+  /** False until the outbox has been read. */
+  isLoaded: false,
   manifest: /** @type {Manifest | null} */ (null),
   pendingCount: 0,
   refusedCount: 0,
@@ -54,7 +57,16 @@ let lastPinSync = { key: "", millis: 0, pinCount: -1 };
 
 /** Returns whether the stored tree has all that the selected member has reported. */
 export function isTreeCurrent() {
-  return phoneState.manifest?.sessionToken === getSessionToken();
+  return phoneState.isLoaded && phoneState.manifest?.sessionToken === getSessionToken();
+}
+
+/** Returns whether the browser's storage, which is full or denied, takes no tree. */
+export function isOnlineOnly() {
+  const error = phoneState.errors.get("tree");
+  const isDenied = error instanceof DOMException && error.name === "SecurityError";
+  return (
+    !phoneState.manifest && (isDenied || (error instanceof Error && isStorageFull(error.cause)))
+  );
 }
 
 export function startOfflineSupport() {
@@ -118,6 +130,7 @@ async function refreshState() {
   phoneState.pendingCount = edits.filter(isPending).length;
   phoneState.refusedCount = edits.filter((edit) => edit.error).length;
   const manifest = (phoneState.manifest = await loadManifest());
+  phoneState.isLoaded = true;
   liveState.hasStoredTree = manifest !== null;
   const { status } = liveState;
   document.body.classList.toggle("read-only", Boolean(status?.read_only ?? manifest?.isReadOnly));
@@ -135,7 +148,7 @@ async function updateTree() {
     syncedChangeCount === startCount &&
     manifest?.sessionToken === getSessionToken() &&
     (await isStoreVerified()) &&
-    selectLaterEdits(await listDeliveredEdits(), manifest).length === 0;
+    selectLaterEdits(await listDeliveredEdits(), manifest).every(isWaiting);
   if (isCurrent) return void (phoneState.hasLostChanges = false);
   const startResumeCount = resumeCount;
   try {
@@ -163,11 +176,15 @@ async function checkAllStoredFiles() {
 async function updatePins() {
   const manifest = await peekManifest();
   const isOnline = liveState.status !== null && !liveState.errorCode;
-  if (isOnline && (!manifest || phoneState.errors.has("tree"))) await checkAllStoredFiles();
-  if (!manifest) return;
   const pins = await readValues("pins");
   const targets = pins.map((pin) => [pin.path, pin.thumbnails]);
-  const key = JSON.stringify([manifest.syncMillis, isOnline, targets]);
+  const key = JSON.stringify([manifest?.syncMillis, isOnline, targets]);
+  if (!manifest && key !== lastPinSync.key) {
+    await deleteUnpinnedFiles();
+    lastPinSync = { key, millis: 0, pinCount: -1 };
+  }
+  if (isOnline && (!manifest || phoneState.errors.has("tree"))) await checkAllStoredFiles();
+  if (!manifest) return;
   const isRetryDue = isOnline && performance.now() - lastPinSync.millis > PIN_RETRY_DELAY_MILLIS;
   const isDue = pins.some((pin) => (isRetryDue ? !pin.ready : !pin.syncMillis && !pin.problem));
   // Without a pin, one plan has deleted all files.

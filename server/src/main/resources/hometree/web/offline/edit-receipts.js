@@ -1,19 +1,17 @@
 // A delivered edit stays in the outbox until a second member holds it. Its receipts, one for each
 // member that applied it, tell which members do; see journal/edits-through-any-member.md.
-import { getSessionToken, sendToDevice } from "../core/api.js";
-import { writeEssentialValue } from "./outbox-store.js";
+import { sendToDevice } from "../core/api.js";
+import { restoreSession } from "./durable-session.js";
+import { readPredecessors } from "./edit-predecessors.js";
 import {
   createReceiptFilter,
   createVector,
   listLastReceipts,
+  listSecuredChanges,
   parseChangeId,
 } from "./receipt-vectors.js";
 import { readManifest } from "./tree-store.js";
 
-/** What has left the outbox, and a member must hold before it takes a later edit. */
-const PREDECESSORS_KEY = `predecessors:${new URL(".", location.href).pathname}`;
-/** A member's streams follow each other, so the older ones add nothing. */
-const MAX_PREDECESSOR_STREAMS = 64;
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 
 /**
@@ -21,7 +19,9 @@ const REQUEST_TIMEOUT_MILLIS = 30_000;
  * session's latest token. A member that lacks a change of either is behind.
  */
 export async function readTreeToken() {
-  return (await readManifest())?.coveringToken ?? undefined;
+  const manifest = await readManifest();
+  if (!manifest) await restoreSession();
+  return manifest?.coveringToken ?? undefined;
 }
 
 /**
@@ -103,32 +103,40 @@ function listReferences(request) {
 }
 
 /**
- * Returns the members of a request that let a member which is behind the session apply `edit`.
+ * Resolves to the members of a request that let a member which is behind the session apply `edit`.
  * @param {NewEdit} edit
  */
-export function describeDependencies({ request, ownChanges = [] }) {
-  const { changes, token } = readPredecessors();
+export async function describeDependencies({ request, ownChanges = [] }) {
+  const { changes, token } = await readPredecessors();
   const references = listReferences(request).filter((id) => !ownChanges.includes(id));
-  return { required_changes: createVector([...changes, ...references]), required_token: token };
+  return {
+    required_changes: createVector([...changes, ...references, ...(request.base_changes ?? [])]),
+    required_token: token,
+  };
 }
 
-/** @param {QueuedEdit[]} edits that are about to leave the outbox */
-export function recordReleasedEdits(edits) {
-  const changes = createVector([...readPredecessors().changes, ...listLastReceipts(edits)]);
-  writePredecessors({ changes: changes.slice(-MAX_PREDECESSOR_STREAMS) });
+/**
+ * Returns the delivery IDs of the edits on which `edit` is based.
+ * @param {NewEdit} edit
+ */
+export function listBaseDeliveries({ request }) {
+  return [...(request.base_deliveries ?? []), request.folder_delivery].flatMap((id) => id ?? []);
 }
 
-/** Call it after a write that has bypassed the outbox. */
-export function recordUnqueuedWrite() {
-  writePredecessors({ token: getSessionToken() ?? undefined });
-}
-
-/** @returns {{changes: string[], token?: string}} */
-function readPredecessors() {
-  return JSON.parse(localStorage[PREDECESSORS_KEY] ?? '{"changes":[]}');
-}
-
-/** @param {Partial<ReturnType<typeof readPredecessors>>} members */
-function writePredecessors(members) {
-  writeEssentialValue(PREDECESSORS_KEY, JSON.stringify({ ...readPredecessors(), ...members }));
+/**
+ * Makes `edit` require the changes of those of its bases that will not be sent before it. Returns
+ * `edit` itself if it has none.
+ * @template {NewEdit} Edit
+ * @param {Edit} edit
+ * @param {Map<string, QueuedEdit>} securedEdits by delivery ID
+ * @returns {Edit}
+ */
+export function addBaseChanges(edit, securedEdits) {
+  const bases = listBaseDeliveries(edit).flatMap((id) => securedEdits.get(id) ?? []);
+  if (bases.length === 0) return edit;
+  const changes = createVector([
+    ...(edit.request.base_changes ?? []),
+    ...listSecuredChanges(bases),
+  ]);
+  return { ...edit, request: { ...edit.request, base_changes: changes } };
 }

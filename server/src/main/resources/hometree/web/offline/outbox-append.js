@@ -2,7 +2,9 @@
 import { ApiError } from "../core/api.js";
 import { sleep } from "../core/tasks.js";
 import { isStorageFull } from "./database.js";
+import { saveSession } from "./durable-session.js";
 import {
+  addBaseChanges,
   canReplicateEdits,
   fetchReceiptFilters,
   linkOwnChanges,
@@ -14,7 +16,9 @@ import {
   deliverEdit,
   deliverEdits,
   isPending,
+  isWaiting,
   readEdits,
+  releasedEdits,
 } from "./outbox.js";
 import { writeOutbox, writeOverflow } from "./outbox-store.js";
 
@@ -45,12 +49,16 @@ function createDeliveryId(entryId) {
  * @param {boolean} [isOnline]
  */
 export async function appendEdits(edits, isOnline = false) {
+  const queuedEdits = await readEdits();
+  // An edit that waits holds up the later ones of its entry and queue.
+  if (queuedEdits.some((edit) => isWaiting(edit) && edit.deliveryId.startsWith(queueId)))
+    queueId = "";
   const retainedEdits = Map.groupBy(
-    (await readEdits()).filter((edit) => edit.receipts),
+    queuedEdits.filter((edit) => edit.receipts),
     (edit) => edit.request.id,
   );
   const added = edits.map((edit) => ({
-    ...addEditTime(linkOwnChanges(edit, retainedEdits)),
+    ...addEditTime(addBaseChanges(linkOwnChanges(edit, retainedEdits), releasedEdits)),
     deliveryId: createDeliveryId(edit.request.id),
   }));
   try {
@@ -66,6 +74,11 @@ export async function appendEdits(edits, isOnline = false) {
   await writeOverflow(added);
   try {
     await deliverEdits();
+    if (added.some(isWaiting))
+      throw new ApiError(
+        "missing_base",
+        "this browser's storage is full, and the device lacks a change on which the edit is based",
+      );
   } catch (error) {
     const ids = new Set(added.map((edit) => edit.deliveryId));
     const pending = (await readEdits()).filter(
@@ -75,6 +88,7 @@ export async function appendEdits(edits, isOnline = false) {
     throw error;
   }
   await waitForReplication(added);
+  await saveSession();
 }
 
 /** @param {Omit<QueuedEdit, "sequence">[]} edits that have been delivered */

@@ -1,5 +1,6 @@
 // Exports the edits that are not secured as a JSON file, and imports them in any origin or browser.
 // They keep their delivery IDs, so the device applies each once however many phones send it.
+import { addBaseChanges } from "./edit-receipts.js";
 import { readEdits } from "./outbox.js";
 import { isSecured, writeOutbox } from "./outbox-store.js";
 import { computeSha256 } from "./sha256.js";
@@ -9,10 +10,14 @@ const MAX_FILE_BYTES = 200_000_000;
 
 /** Resolves to the text of the file. */
 export async function exportEdits() {
-  const edits = (await readEdits())
+  const queuedEdits = await readEdits();
+  const securedEdits = new Map(
+    queuedEdits.filter(isSecured).map((edit) => [edit.deliveryId, edit]),
+  );
+  const edits = queuedEdits
     .filter((edit) => !isSecured(edit))
     .map((edit) => ({
-      ...edit,
+      ...addBaseChanges(edit, securedEdits),
       sequence: undefined,
       deliveredMillis: undefined,
       receipts: undefined,
@@ -28,7 +33,8 @@ export async function importEdits(file) {
   const edits = await parseEditsFile(file);
   return navigator.locks.request("outbox-import", async () => {
     const queuedIds = new Set((await readEdits()).map((edit) => edit.deliveryId));
-    const newEdits = edits.filter((edit) => !queuedIds.has(edit.deliveryId));
+    // The exporting phone's limits may have caused a refusal.
+    const newEdits = edits.filter((edit) => !queuedIds.has(edit.deliveryId)).map(removeRefusal);
     await writeOutbox({ added: newEdits });
     return newEdits.length;
   });
@@ -48,6 +54,13 @@ export async function parseEditsFile(file) {
   if (json.sha256 !== (await computeChecksum(json.edits)))
     throw createError("was changed or damaged after its export");
   return json.edits;
+}
+
+/** @param {Omit<QueuedEdit, "sequence">} edit */
+function removeRefusal(edit) {
+  const copy = { ...edit };
+  delete copy.error;
+  return copy;
 }
 
 /** @param {object[]} edits */

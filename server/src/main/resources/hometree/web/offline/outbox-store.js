@@ -17,7 +17,8 @@ const MAX_RANDOM_BYTES = 1 << 16;
 /** Leaves most of localStorage's 5 million characters to the pairing's token. */
 const MAX_BACKUP_CHARACTERS = 2_000_000;
 /** The page's keys. Any other gives way, because the edits exist nowhere else. */
-const ESSENTIAL_KEY = /^(outbox.*|pairing-path|queue-id|(session|predecessors):.*)$/;
+const ESSENTIAL_KEY =
+  /^(outbox.*|pairing-path|queue-id|(session|session-version|predecessors):.*)$/;
 
 /** @type {Promise<Stores["outbox"][]> | null} */
 let cachedEdits = null;
@@ -88,8 +89,14 @@ async function readDatabaseEdits() {
 export function writeOutbox(changes) {
   return navigator.locks.request("outbox-store", async () => {
     if (!changes.added) {
-      changeOverflow(changes);
-      return writeDatabase(changes);
+      const { updateEdit } = changes;
+      const updated = (updateEdit ? await readOutbox() : []).flatMap((edit) => {
+        const newEdit = updateEdit?.(edit) ?? edit;
+        return newEdit === edit ? [] : [newEdit];
+      });
+      const allChanges = { ...changes, replaced: [...(changes.replaced ?? []), ...updated] };
+      changeOverflow(allChanges);
+      return writeDatabase(allChanges);
     }
     // The edits that have overflowed earlier must stay ahead of these.
     const earlier = (await readOutbox()).filter(
@@ -107,15 +114,23 @@ export function writeOutbox(changes) {
  * Restores the edits that the database has lost, commits `changes`, and backs up the result.
  * @param {OutboxChanges} changes
  */
-async function writeDatabase({ added = [], replaced = [], deletedSequences = [] }) {
+async function writeDatabase({ added = [], replaced = [], deletedSequences = [], state = {} }) {
   const isRestored = (await readValues("state", RESTORED_KEY)).length > 0;
   const lostEdits = isRestored ? [] : await listLostEdits();
+  const stateEntries = Object.entries(state);
   const commitChanges = () =>
-    runTransaction("outbox", "readwrite", (store) => {
-      [...lostEdits, ...added].forEach((edit) => store.add(edit));
-      replaced.forEach((edit) => edit.sequence < FIRST_OVERFLOW_SEQUENCE && store.put(edit));
-      deletedSequences.forEach((sequence) => store.delete(sequence));
-    });
+    runTransaction(
+      stateEntries.length > 0 ? ["outbox", "state"] : "outbox",
+      "readwrite",
+      (store) => {
+        stateEntries.forEach(([key, text]) =>
+          store.transaction.objectStore("state").put(text, key),
+        );
+        [...lostEdits, ...added].forEach((edit) => store.add(edit));
+        replaced.forEach((edit) => edit.sequence < FIRST_OVERFLOW_SEQUENCE && store.put(edit));
+        deletedSequences.forEach((sequence) => store.delete(sequence));
+      },
+    );
   await commitChanges().catch(async (error) => {
     if (!isStorageFull(error) || !(await hasReserve())) throw error;
     await deleteValues("state", [RESERVE_KEY]);

@@ -1,18 +1,24 @@
 // The durable queue of edits. An edit stays until the stored tree includes it and a second member
 // holds it or, if the device refuses it, until the user discards it.
-import { ApiError, apiEvents, sendToDevice } from "../core/api.js";
+import { ApiError, apiEvents, hasErrorCode, sendToDevice } from "../core/api.js";
 import { isStorageFull, readValues } from "./database.js";
+import { recordReleasedEdits } from "./edit-predecessors.js";
 import {
+  addBaseChanges,
   describeDependencies,
   fetchReceiptFilters,
+  listBaseDeliveries,
   readTreeToken,
-  recordReleasedEdits,
 } from "./edit-receipts.js";
 import { isSecured, readOutbox, writeOutbox } from "./outbox-store.js";
 
 const DELIVERY_TIMEOUT_MILLIS = 30_000;
 /** Storing outcomes rereads the whole queue. An edit without one is only sent again. */
 const MAX_UNSTORED_OUTCOMES = 200;
+const WAITING_RETRY_MILLIS = 5000;
+const MAX_RELEASED_EDITS = 1000;
+/** Held while edits are sent. */
+export const DELIVERY_LOCK = "outbox";
 /** After any other failure, the edit is sent again. */
 const FINAL_ERROR_CODES = [
   "already_exists",
@@ -27,6 +33,18 @@ const FINAL_ERROR_CODES = [
 
 /** @type {Map<number, QueuedEdit>} by sequence, the answered edits whose outcome is not stored yet */
 const unstoredEdits = new Map();
+/** @type {Map<string, number>} by delivery ID, when a member last lacked the base of an edit */
+const waitingSinceMillis = new Map();
+/** @type {Map<string, QueuedEdit>} by delivery ID, the latest ones, which an open draft may name */
+export const releasedEdits = new Map();
+
+/**
+ * Returns whether `edit` waits for a change that only a member that is off may have.
+ * @param {Pick<QueuedEdit, "deliveryId">} edit
+ */
+export function isWaiting({ deliveryId }) {
+  return waitingSinceMillis.has(deliveryId);
+}
 
 /** @param {QueuedEdit} edit */
 export function isPending(edit) {
@@ -90,10 +108,10 @@ export function sendEdit(request, deliveryId, isSilent) {
 
 /**
  * Sends, in order, the edits that the selected member lacks. It recognizes one whose response was
- * lost.
+ * lost. An edit whose base is missing waits, and holds up only those that build on it.
  */
 export function deliverEdits() {
-  return navigator.locks.request("outbox", async () => {
+  return navigator.locks.request(DELIVERY_LOCK, async () => {
     try {
       await storeMissingEditTimes();
       const edits = await readEdits();
@@ -103,25 +121,63 @@ export function deliverEdits() {
       const lackedEdits = edits.filter((edit) =>
         edit.receipts ? filters.listHeld(edit).length === 0 : isPending(edit),
       );
-      for (const [index, queued] of lackedEdits.entries()) {
+      const lackedIds = new Set(lackedEdits.map((edit) => edit.deliveryId));
+      waitingSinceMillis.forEach((_, id) => lackedIds.has(id) || waitingSinceMillis.delete(id));
+      /** The delivery IDs and order keys of the edits that wait. */
+      const waitingKeys = new Set();
+      let sentCount = 0;
+      for (const queued of lackedEdits) {
         const edit = { ...queued, request: inheritRefusedBases(queued.request, editsById) };
-        Object.assign(edit, await deliverEdit(edit, treeToken));
+        const orderKey = `${edit.deliveryId.split("/")[0]} ${edit.request.id}`;
+        const isHeldUp = [orderKey, ...listBaseDeliveries(edit)].some((key) =>
+          waitingKeys.has(key),
+        );
+        const outcome = isHeldUp ? null : await tryDeliverEdit(edit, treeToken);
+        if (!outcome) {
+          if (isHeldUp) waitingSinceMillis.set(edit.deliveryId, -Infinity);
+          waitingKeys.add(orderKey).add(edit.deliveryId);
+          continue;
+        }
+        Object.assign(edit, outcome);
         editsById.set(edit.deliveryId, edit);
         unstoredEdits.set(edit.sequence, edit);
-        if ((index + 1) % MAX_UNSTORED_OUTCOMES === 0) await storeOutcomes();
+        if (++sentCount % MAX_UNSTORED_OUTCOMES === 0) await storeOutcomes();
       }
       const unsecuredEdits = [...editsById.values()].filter((edit) => !isSecured(edit));
-      if (lackedEdits.length > 0) filters = await fetchReceiptFilters(unsecuredEdits, treeToken);
+      if (sentCount > 0) filters = await fetchReceiptFilters(unsecuredEdits, treeToken);
       for (const edit of unsecuredEdits) {
         // The stored tree may show any application that this member holds.
-        const heldCount = filters.listHeld(edit).length;
-        if (heldCount > 0 && filters.listReplicated(edit).length === heldCount)
-          unstoredEdits.set(edit.sequence, { ...edit, isReplicated: true });
+        const held = filters.listHeld(edit);
+        if (held.length > 0 && filters.listReplicated(edit).length === held.length)
+          unstoredEdits.set(edit.sequence, {
+            ...edit,
+            isReplicated: true,
+            replicatedReceipts: held,
+          });
       }
     } finally {
       await storeOutcomes();
     }
   });
+}
+
+/**
+ * Resolves to null while the member lacks the base of `edit`.
+ * @param {QueuedEdit} edit
+ * @param {string | undefined} treeToken
+ */
+async function tryDeliverEdit(edit, treeToken) {
+  const sinceMillis = waitingSinceMillis.get(edit.deliveryId) ?? -Infinity;
+  if (performance.now() - sinceMillis < WAITING_RETRY_MILLIS) return null;
+  try {
+    const outcome = await deliverEdit(edit, treeToken);
+    waitingSinceMillis.delete(edit.deliveryId);
+    return outcome;
+  } catch (error) {
+    if (!hasErrorCode(error, "missing_base")) throw error;
+    waitingSinceMillis.set(edit.deliveryId, performance.now());
+    return null;
+  }
 }
 
 /**
@@ -149,7 +205,8 @@ function inheritRefusedBases(request, editsById) {
  */
 export async function deliverEdit(edit, treeToken) {
   try {
-    const request = { ...edit.request, ...describeDependencies(edit), tree_token: treeToken };
+    const dependencies = await describeDependencies(edit);
+    const request = { ...edit.request, ...dependencies, tree_token: treeToken };
     const response = await sendEdit(request, edit.deliveryId, true);
     const { first_change: first, receipt: last } = await response.json();
     const receipts = last && [...(edit.receipts ?? []), { first, last }];
@@ -193,10 +250,29 @@ export async function listReleasableEdits(manifest) {
   );
 }
 
-/** @param {QueuedEdit[]} edits */
+/**
+ * Resolves to false if the storage is too full to record that later edits follow `edits`. They then
+ * stay.
+ * @param {QueuedEdit[]} edits
+ */
 export async function releaseEdits(edits) {
-  if (edits.length > 0) recordReleasedEdits(edits);
-  await deleteEdits(edits.map((edit) => edit.sequence));
+  if (edits.length === 0) return true;
+  const editsById = new Map(edits.map((edit) => [edit.deliveryId, edit]));
+  const deletedSequences = edits.map((edit) => edit.sequence);
+  editsById.forEach((edit, id) => releasedEdits.set(id, edit));
+  [...releasedEdits.keys()].slice(0, -MAX_RELEASED_EDITS).forEach((id) => releasedEdits.delete(id));
+  /** @param {Stores["outbox"]} edit */
+  const updateEdit = (edit) => (isSecured(edit) ? edit : addBaseChanges(edit, editsById));
+  try {
+    await recordReleasedEdits(edits, (state) =>
+      writeOutbox({ deletedSequences, state, updateEdit }),
+    );
+  } catch (error) {
+    if (!isStorageFull(error)) throw error;
+    return false;
+  }
+  deletedSequences.forEach((sequence) => unstoredEdits.delete(sequence));
+  return true;
 }
 
 /**

@@ -10,10 +10,12 @@ import { downloadContent, downloadThumbnail } from "./pin-download.js";
 import { PinPlanner, updatePinPaths } from "./pin-plan.js";
 import { createPin, updatePin } from "./pin-store.js";
 import { estimateStorage } from "./storage-manager.js";
-import { getFileKey, getKeyPrefix } from "./stored-files.js";
+import { deleteRevisions, getFileKey, getKeyPrefix } from "./stored-files.js";
 import { useLocalView } from "./tree-reads.js";
 
 const PROGRESS_INTERVAL_MILLIS = 1000;
+/** By the path of each pin, the key prefixes of the files in its last plan. */
+const PREFIXES_KEY = "pin-prefixes";
 
 /**
  * Plans every pin on the stored tree, and downloads what they lack.
@@ -40,7 +42,7 @@ export async function syncPins(isOnline) {
   for (const { pin, downloads } of plans) {
     if (downloads.length === 0) continue;
     try {
-      await downloadFiles(pin, downloads, downloadedKeys);
+      await downloadFiles(pin, downloads, downloadedKeys, freePieces);
     } catch (error) {
       pin.problem = formatError(error);
       pin.queuedCount = 0;
@@ -48,6 +50,22 @@ export async function syncPins(isOnline) {
     await freePieces();
     await updatePin(pin);
   }
+}
+
+/** Deletes the files of the removed pins by the last plans, for which it needs no stored tree. */
+export async function deleteUnpinnedFiles() {
+  const [storedText = "{}"] = await readValues("state", PREFIXES_KEY);
+  /** @type {Record<string, string[]>} */
+  const prefixesByPath = JSON.parse(String(storedText));
+  const pins = await readValues("pins");
+  const paths = new Set(pins.map(({ path }) => path));
+  if (pins.length > 0 && Object.keys(prefixesByPath).every((path) => paths.has(path))) return;
+  // The files of a pin that was renamed after that record are unknown.
+  if (pins.some((pin) => pin.file_count > 0 && !prefixesByPath[pin.path])) return;
+  const retained = new Set(pins.flatMap(({ path }) => prefixesByPath[path] ?? []));
+  const keys = [...(await readKeys("files"))].filter((key) => !retained.has(getKeyPrefix(key)));
+  await deleteValues("files", keys);
+  await deleteUnusedPieces(new Set());
 }
 
 /**
@@ -94,7 +112,7 @@ async function planPins(view, manifest) {
       else if (!manifest.isScoped) unresolvedPins.push(pin);
     }
   }
-  const [storedText = "{}"] = await readValues("state", "pin-prefixes");
+  const [storedText = "{}"] = await readValues("state", PREFIXES_KEY);
   /** @type {Record<string, string[]>} */
   const storedPrefixes = JSON.parse(String(storedText));
   for (const { path } of unresolvedPins)
@@ -114,7 +132,11 @@ async function planPins(view, manifest) {
     obsoleteKeys.filter((key) => !candidateKeys.has(key)),
   );
   const text = JSON.stringify(prefixesByPath);
-  if (isComplete && text !== storedText) await writeValue("state", text, "pin-prefixes");
+  // Full storage must not keep the pieces of the deleted files from being freed.
+  if (isComplete && text !== storedText)
+    await writeValue("state", text, PREFIXES_KEY).catch(
+      (error) => isStorageFull(error) || Promise.reject(error),
+    );
   const unlistedKeys = manifest.isScoped ? [] : planner.listUnusedKeys();
   return {
     plans,
@@ -129,14 +151,17 @@ async function planPins(view, manifest) {
  * @param {Stores["pins"]} pin
  * @param {PinDownload[]} downloads
  * @param {Set<string>} downloadedKeys those since the plan, because pins and folders may overlap
+ * @param {() => unknown} freePieces deletes the bytes to which no record refers
  */
-async function downloadFiles(pin, downloads, downloadedKeys) {
-  const requiredBytes = downloads
-    .filter(
-      ({ entry, operations }) =>
-        operations.includes("content") && !downloadedKeys.has(getFileKey("content", entry)),
-    )
-    .reduce((sum, { missingBytes }) => sum + missingBytes, 0);
+async function downloadFiles(pin, downloads, downloadedKeys, freePieces) {
+  const missingFiles = downloads.filter(
+    ({ entry, operations }) =>
+      operations.includes("content") && !downloadedKeys.has(getFileKey("content", entry)),
+  );
+  const requiredBytes = missingFiles.reduce((sum, { missingBytes }) => sum + missingBytes, 0);
+  // The page serves no outdated version, and there may be no room for both.
+  await deleteRevisions(missingFiles.map(({ entry }) => getFileKey("content", entry)));
+  await freePieces();
   if (requiredBytes > (await estimateStorage()).freeBytes)
     throw new Error("It does not fit in this browser's storage.");
   let reportMillis = -Infinity;

@@ -27,6 +27,16 @@ export function listLastReceipts(edits) {
 }
 
 /**
+ * Omits the applications that no second member has confirmed, which a restore may have destroyed.
+ * @param {QueuedEdit[]} edits
+ */
+export function listSecuredChanges(edits) {
+  return listLastReceipts(
+    edits.map((edit) => ({ receipts: edit.replicatedReceipts ?? edit.receipts })),
+  );
+}
+
+/**
  * Returns a function that selects the receipts of an edit that `vector` covers.
  * @param {string[]} vector
  */

@@ -1,32 +1,35 @@
-// Deletes a revoked phone's data. Each pairing has its own path, but all share this origin's data.
-import { buildUrl, listSessionPaths } from "../core/api.js";
-import { deleteValues, listStoreNames, runTransaction } from "./database.js";
-import { SNAPSHOT_LOCK, deleteManifest } from "./tree-sync.js";
+// Deletes the stored tree and files once the pairing to which they belong is revoked.
+import { buildUrl } from "../core/api.js";
+import { getOwnPath, readOwnerPath } from "./pairing-owner.js";
+import { SYNC_LOCK } from "./tree-download.js";
+import { deleteStoredData } from "./tree-sync.js";
 
 const PROBE_TIMEOUT_MILLIS = 5000;
-const OWN_PATH = new URL(".", location.href).pathname;
 
 let isHttpCacheCleared = false;
 
 /** Deletes everything but the edits, which exist nowhere else and are delivered after a new pairing. */
 export async function deleteDataIfRevoked() {
-  const paths = new Set([OWN_PATH, ...listSessionPaths()]);
-  // The page at "/" belongs to no pairing, and so is never revoked.
-  const pairedPaths = [...paths].filter((path) => path.startsWith("/b/"));
-  const results = await Promise.all(pairedPaths.map(isRevoked));
-  if (results.length === 0 || results.includes(false)) return;
-  await deleteManifest();
-  await navigator.locks.request(SNAPSHOT_LOCK, () => null); // Indexes may still be written.
-  await deleteValues("state", ["pin-prefixes"]);
-  for (const name of await listStoreNames()) {
-    if (name !== "outbox" && name !== "state")
-      await runTransaction(name, "readwrite", (store) => store.clear());
+  const ownerPath = await findOwnerPath();
+  const isOwnerRevoked = await isRevoked(ownerPath);
+  if (isOwnerRevoked) {
+    await navigator.locks.request(SYNC_LOCK, async () => {
+      if ((await findOwnerPath()) === ownerPath) await deleteStoredData([]);
+    });
   }
-  isHttpCacheCleared ||= (await fetch("v1/offline/http-cache", { method: "DELETE" })).ok;
+  if (isHttpCacheCleared) return;
+  if (isOwnerRevoked || (ownerPath !== getOwnPath() && (await isRevoked(getOwnPath()))))
+    isHttpCacheCleared = (await fetch("v1/offline/http-cache", { method: "DELETE" })).ok;
+}
+
+/** Earlier releases stored only the path of the latest pairing; see login.js. */
+async function findOwnerPath() {
+  return (await readOwnerPath()) ?? localStorage.getItem("pairing-path") ?? getOwnPath();
 }
 
 /**
- * A missing or expired cookie also gets 401, but without `invalid_token`.
+ * A missing or expired cookie, and a pairing that the device does not know, also get 401, but
+ * without `invalid_token`.
  * @param {Response} response
  */
 export function reportsRevocation(response) {
@@ -35,6 +38,6 @@ export function reportsRevocation(response) {
 
 /** @param {string} pagePath */
 async function isRevoked(pagePath) {
-  const url = pagePath === OWN_PATH ? buildUrl("status") : `${pagePath}v1/status`;
+  const url = pagePath === getOwnPath() ? buildUrl("status") : `${pagePath}v1/status`;
   return reportsRevocation(await fetch(url, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS) }));
 }

@@ -38,6 +38,14 @@ export function replaceFile(key, file) {
 }
 
 /**
+ * Deletes the records of every revision of the files `keys`.
+ * @param {string[]} keys
+ */
+export function deleteRevisions(keys) {
+  return deleteValues("files", keys.map(createRevisionRange));
+}
+
+/**
  * Makes the bytes of the record `sourceKey` those of `entry`.
  * @param {string} operation
  * @param {string} sourceKey

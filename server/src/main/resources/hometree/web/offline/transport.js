@@ -1,9 +1,10 @@
 // Sends each request of a paired phone to the device or, while that is unreachable, answers it locally.
 import { ApiError, apiEvents, hasErrorCode, sendToDevice } from "../core/api.js";
 import { sleep } from "../core/tasks.js";
+import { restoreSession, saveSession } from "./durable-session.js";
 import { buildAnnotationRequest, convertWrite } from "./edit-requests.js";
 import { applyQueuedEdits } from "./edited-details.js";
-import { recordUnqueuedWrite } from "./edit-receipts.js";
+import { recordUnqueuedWrite } from "./edit-predecessors.js";
 import { requestStatus } from "./member-selection.js";
 import { deliverEdits, isPending, readEdits, sendEdit } from "./outbox.js";
 import { appendEdits } from "./outbox-append.js";
@@ -19,6 +20,11 @@ import { peekManifest, syncTree } from "./tree-sync.js";
 
 /** On a foreign network the first status request hangs, and the page must not wait for it. */
 const FIRST_STATUS_TIMEOUT_MILLIS = 150;
+/**
+ * The phone may have a file whose owner the device cannot reach, a newer tree than the device, or a
+ * pairing that the device has lost in a restore.
+ */
+const LOCAL_FALLBACK_CODES = ["owner_unreachable", "replica_behind", "unauthorized"];
 
 /** Aborted while the device is unreachable, which ends the requests that hang. */
 let connection = new AbortController();
@@ -36,6 +42,7 @@ export async function routeRequest(method, operation, options) {
     return completeRequest(method, await answerPinRequest(method, options.query ?? {}));
   // Without storage the page still works online, and the sync reports the failure.
   const manifest = await peekManifest().catch(() => null);
+  if (!manifest || method !== "GET") await restoreSession();
   await firstStatus;
   if (method !== "GET") return routeWrite(manifest, method, operation, options);
   if (!manifest)
@@ -51,8 +58,7 @@ export async function routeRequest(method, operation, options) {
       });
     }
   } catch (error) {
-    // The phone may have a file whose owner the device cannot reach, or a newer tree than the device.
-    if (hasErrorCode(error, "owner_unreachable") || hasErrorCode(error, "replica_behind"))
+    if (LOCAL_FALLBACK_CODES.some((code) => hasErrorCode(error, code)))
       return readLocally(operation, options).catch(() => Promise.reject(error));
     if (!signal.aborted && !hasErrorCode(error, "unreachable")) throw error;
   }
@@ -142,7 +148,9 @@ async function sendUnqueuedWrite(method, operation, options) {
   if (requests.some((request) => request.base_deliveries.length > 0))
     for (const request of requests) await sendEdit(request, `${crypto.randomUUID()}/1`);
   else response = await sendToDevice(method, operation, options);
-  if (operation !== "archive/selections") recordUnqueuedWrite();
+  // The write is saved, also in a browser that denies storage.
+  if (operation !== "archive/selections")
+    await Promise.allSettled([recordUnqueuedWrite(), saveSession()]);
   return response;
 }
 

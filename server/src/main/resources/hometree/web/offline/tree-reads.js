@@ -1,16 +1,29 @@
 // Shows only states of the tree that the stored snapshot covers, so that no loss of the network,
 // restart or restored device can replace a state with an older one.
 /** @import { LocalView } from "./local-view.js" */
-import { ApiError, SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/api.js";
+import {
+  ApiError,
+  SESSION_HEADER,
+  getSessionToken,
+  hasErrorCode,
+  sendToDevice,
+} from "../core/api.js";
 import { isReachable, liveState } from "../core/live.js";
 import { sleep } from "../core/tasks.js";
 import { startDownload } from "./download.js";
+import { saveSession } from "./durable-session.js";
 import { applyEditsToEntries, applyQueuedEdits, canApplyToEntry } from "./edited-details.js";
 import { openLocalView } from "./local-view.js";
 import { deliverEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
 import { isSecured } from "./outbox-store.js";
 import { findStoredFile } from "./stored-files.js";
-import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
+import {
+  FIRST_SYNC_LOCK,
+  SNAPSHOT_LOCK,
+  extendSession,
+  loadManifest,
+  syncTree,
+} from "./tree-sync.js";
 
 const TREE_OPERATIONS = ["list", "search", "stat"];
 const HEDGE_DELAY_MILLIS = 1500;
@@ -37,7 +50,13 @@ export async function readBeforeFirstSync(operation, options) {
           throw error;
       }
     }
-    return createEditedResponse(await readBody(await startDownload(operation, options)), edits);
+    const response = await startDownload(operation, options);
+    const json = await readBody(response);
+    // Another response may have overtaken this one.
+    const token = response.headers.get(SESSION_HEADER);
+    if (token && token !== getSessionToken()) await extendSession(token);
+    await saveSession();
+    return createEditedResponse(json, edits);
   });
 }
 
@@ -93,6 +112,12 @@ export async function readOnline(manifest, operation, options) {
  */
 async function readFromDevice(manifest, operation, options) {
   const edits = selectLaterEdits(await readEdits(), manifest);
+  // The device's matches lack the edits that it has not received.
+  if (operation === "search" && edits.length > 0) {
+    const stored = await readLocally(operation, options).catch(() => null);
+    if (stored) return Response.json(copyAvailability(null, await stored.json()));
+    await deliverEdits();
+  }
   let response;
   try {
     response = await sendToDevice("GET", operation, options);

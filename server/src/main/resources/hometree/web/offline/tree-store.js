@@ -1,6 +1,7 @@
 // Keeps the tree in IndexedDB. The object store "chunks" has the values of all parts and the inventory
 // of an unfinished sync; the manifest in "state" is the inventory of the last complete one.
 import { deleteValues, readKeys, readValues, runTransaction } from "./database.js";
+import { getOwnPath, readOwnerPath } from "./pairing-owner.js";
 import { FORMAT, listStoredParts } from "./tree-delta.js";
 import { ValueCache, isIndexKey } from "./value-cache.js";
 import {
@@ -84,11 +85,13 @@ export function publishManifest(manifest, values) {
 }
 
 /**
- * A tree in another format counts as none, and is fetched again.
+ * A tree in another format or of another pairing counts as none, and is fetched again.
  * @returns {Promise<Manifest | null>}
  */
 export async function readManifest(key = MANIFEST_KEY) {
   const [text] = await readValues("state", key).catch(ignoreLostValue);
+  // A new owner is stored before its manifest, so it is read after it.
+  if (((await readOwnerPath()) ?? getOwnPath()) !== getOwnPath()) return null;
   const manifest = parseStoredJson(text);
   return key !== MANIFEST_KEY || manifest?.format === FORMAT ? manifest : null;
 }

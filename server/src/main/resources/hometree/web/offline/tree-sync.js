@@ -1,11 +1,28 @@
 // Keeps the stored tree current. The manifest is replaced last and in one transaction, so the tree that
 // readers see is always one complete snapshot.
-import { SESSION_HEADER, clearSessionToken, hasErrorCode, sendToDevice } from "../core/api.js";
-import { notifyChange } from "../core/live.js";
+import {
+  ApiError,
+  SESSION_HEADER,
+  getMemberPath,
+  hasErrorCode,
+  sendToDevice,
+  setSessionToken,
+} from "../core/api.js";
+import { liveState, notifyChange } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
-import { deleteValues, isStorageFull, readValues } from "./database.js";
-import { startDownload } from "./download.js";
-import { listDeliveredEdits, listReleasableEdits, releaseEdits } from "./outbox.js";
+import {
+  deleteValues,
+  isStorageFull,
+  listStoreNames,
+  readValues,
+  runTransaction,
+  writeValue,
+} from "./database.js";
+import { IdleTimeout, startDownload } from "./download.js";
+import { restoreSession, saveSession } from "./durable-session.js";
+import { clearPredecessors } from "./edit-predecessors.js";
+import { DELIVERY_LOCK, listDeliveredEdits, listReleasableEdits, releaseEdits } from "./outbox.js";
+import { OWNER_KEY, getOwnPath, readOwnerPath } from "./pairing-owner.js";
 import { listStoredParts } from "./tree-delta.js";
 import { SYNC_LOCK, downloadSnapshot } from "./tree-download.js";
 import {
@@ -29,7 +46,6 @@ export const FIRST_SYNC_LOCK = "first-sync";
 export const SNAPSHOT_LOCK = "snapshot";
 
 const SESSION_TIMEOUT_MILLIS = 30_000;
-const [MIN_IDLE_MILLIS, MAX_IDLE_MILLIS] = [4000, 300_000];
 
 const DELETION_DELAY_MILLIS = 2000;
 const LOCK_RETRY_MILLIS = 100;
@@ -37,8 +53,8 @@ const LOCK_RETRY_MILLIS = 100;
 /** @type {Set<string>} at least the parts that the syncs since the last deletion have replaced */
 const replacedPartIds = new Set();
 
-/** Of consecutive downloads. */
-let failureCount = 0;
+/** A device keeps what it has computed for an aborted request. */
+const idleTimeout = new IdleTimeout(4000);
 
 /** @type {{syncMillis: unknown, manifest: Promise<Manifest | null>} | null} */
 let cached = null;
@@ -65,8 +81,34 @@ export async function peekManifest() {
   return (await cached?.manifest) ?? loadManifest();
 }
 
-export async function deleteManifest() {
+async function deleteManifest() {
   await deleteValues("state", [MANIFEST_KEY, LISTINGS_MANIFEST_KEY, SYNC_TIME_KEY]);
+  cached = null;
+}
+
+/**
+ * Deletes the tree and the pinned files. The caller must hold `SYNC_LOCK`.
+ * @param {(keyof Stores)[]} retainedStores besides "outbox" and "state"
+ */
+export async function deleteStoredData(retainedStores) {
+  await deleteManifest();
+  await navigator.locks.request(SNAPSHOT_LOCK, () => null); // Indexes may still be written.
+  await deleteValues("state", ["pin-prefixes"]);
+  for (const name of await listStoreNames()) {
+    if (!["outbox", "state", ...retainedStores].includes(name))
+      await runTransaction(name, "readwrite", (store) => store.clear());
+  }
+}
+
+/** Makes the stored data this pairing's. A limited one takes over nothing that another has stored. */
+async function claimStoredData() {
+  const ownerPath = await readOwnerPath();
+  if (ownerPath === getOwnPath()) return;
+  const { status, errorCode } = liveState;
+  if (!status || errorCode) throw new ApiError("unreachable", "the device is not answering");
+  if (status.scoped && (ownerPath || (await loadManifest())?.isScoped === false))
+    await deleteStoredData(["pins"]);
+  await writeValue("state", getOwnPath(), OWNER_KEY);
   cached = null;
 }
 
@@ -75,16 +117,19 @@ export async function syncTree() {
   const requestMillis = Date.now();
   const initialMillis = (await peekManifest())?.syncMillis;
   return navigator.locks.request(SYNC_LOCK, async () => {
-    const previous = await loadManifest();
+    let previous = await loadManifest();
     if (previous && previous.syncMillis !== initialMillis && previous.syncMillis > requestMillis)
       return void notifyChange();
     try {
+      await claimStoredData();
+      previous = await loadManifest();
       if (previous) {
         const isForeign = await replaceSnapshot(previous).catch(
           (error) => isForeignToken(error) || Promise.reject(error),
         );
         if (!isForeign) return;
       }
+      await restoreSession();
       await deleteManifest();
       // The page shows newer states during the long first download, so a short second one follows.
       const { inventory, values } = await stageSnapshot(null);
@@ -94,7 +139,9 @@ export async function syncTree() {
       notifyChange(); // Reports are live, and the listings may be so from now on.
       if (!isStorageFull(error)) throw error;
       // A snapshot that cannot be replaced would freeze the view. Without one, the page is live.
+      await restoreSession();
       if (previous?.coveringToken) await extendSession(previous.coveringToken);
+      await saveSession();
       await deleteManifest();
       throw new Error(
         "This browser's storage is full, so the page works only online. Remove a pin or free some space.",
@@ -109,7 +156,7 @@ export async function syncTree() {
  * `replica_behind` if the selected member does not.
  * @param {string} token
  */
-async function extendSession(token) {
+export async function extendSession(token) {
   const signal = AbortSignal.timeout(SESSION_TIMEOUT_MILLIS);
   const query = { path: "/" };
   await sendToDevice("GET", "stat", { query, signal, headers: { [SESSION_HEADER]: token } }).catch(
@@ -142,23 +189,39 @@ export async function isSessionLost() {
 export function acceptOlderTree() {
   return navigator.locks.request(SYNC_LOCK, async () => {
     const manifest = await loadManifest();
-    clearSessionToken();
-    if (!manifest) return;
-    await replaceSnapshot({ ...manifest, coveringToken: null }).catch((error) =>
-      isStorageFull(error) ? deleteManifest() : Promise.reject(error),
-    );
+    await restoreSession();
+    // The response to a delivery that is under way would bring the old session back.
+    await navigator.locks.request(DELIVERY_LOCK, () => setSessionToken(""));
+    await saveSession();
+    await clearPredecessors().catch(() => null); // A browser that denies storage has none.
+    if (manifest) await replaceWithOlderSnapshot(manifest);
   });
+}
+
+/** @param {Manifest} manifest */
+async function replaceWithOlderSnapshot(manifest) {
+  const memberPath = getMemberPath();
+  try {
+    await replaceSnapshot({ ...manifest, coveringToken: null });
+  } catch (error) {
+    if (isStorageFull(error)) return deleteManifest();
+    // Without a session every member is ready, so the page may change its member at this moment.
+    if (getMemberPath() === memberPath) throw error;
+    await replaceWithOlderSnapshot(manifest);
+  }
 }
 
 /** Deletes the edits that have reached a second member since the snapshot included them. */
 export async function releaseSecuredEdits() {
   const listEdits = async () => listReleasableEdits(await loadManifest());
   if ((await listEdits()).length === 0) return;
+  // Without a stored tree, only the session tells a member that lacks them that it is behind.
+  if (!(await loadManifest())) await saveSession();
   // A first snapshot that is being stored may lack them.
-  await navigator.locks.request(FIRST_SYNC_LOCK, { mode: "shared" }, () =>
+  const isReleased = await navigator.locks.request(FIRST_SYNC_LOCK, { mode: "shared" }, () =>
     navigator.locks.request(SNAPSHOT_LOCK, async () => releaseEdits(await listEdits())),
   );
-  notifyChange();
+  if (isReleased) notifyChange();
 }
 
 /** @param {Manifest | null} previous */
@@ -211,14 +274,10 @@ async function stageSnapshot(previous) {
   }
   hasSynced = false;
   const oldPartIds = inventories.flatMap(listStoredParts).map(({ id }) => id);
-  // A device that is busy needs longer, and keeps what it has computed for an aborted request.
-  const maxIdleMillis = Math.min(MAX_IDLE_MILLIS, MIN_IDLE_MILLIS * 2 ** failureCount++);
-  const { manifest, values } = await downloadSnapshot(
-    inventory,
-    deliveredEdits,
-    previous?.coveringToken ?? null,
-    (body) => startDownload("offline/delta", { body }, maxIdleMillis),
+  const { manifest, values } = await idleTimeout.runDownload((maxIdleMillis) =>
+    downloadSnapshot(inventory, deliveredEdits, previous?.coveringToken ?? null, (body) =>
+      startDownload("offline/delta", { body }, maxIdleMillis),
+    ),
   );
-  failureCount = 0;
   return { inventory, manifest, values, oldPartIds };
 }

@@ -3,7 +3,7 @@ import { formatAge, formatBytes, formatCount } from "../core/format.js";
 import { liveState, notifyChange } from "../core/live.js";
 import { describeField } from "../details/fields.js";
 import { phoneState } from "../offline/background.js";
-import { deleteEdits, readEdits } from "../offline/outbox.js";
+import { deleteEdits, isWaiting, readEdits } from "../offline/outbox.js";
 import { exportEdits, importEdits } from "../offline/outbox-file.js";
 import { isSecured } from "../offline/outbox-store.js";
 import { estimateStorage, refreshStorageState, storageState } from "../offline/storage-manager.js";
@@ -108,7 +108,8 @@ function openImportDialog() {
 }
 
 /** @param {QueuedEdit} edit */
-function createEditRow({ sequence, name, request, error }) {
+function createEditRow({ sequence, deliveryId, name, request, error }) {
+  const isEditWaiting = isWaiting({ deliveryId });
   return createKeyedBox(
     String(sequence),
     "row queued-edit",
@@ -117,8 +118,12 @@ function createEditRow({ sequence, name, request, error }) {
       createUserText(name, "strong"),
       createHint(createUserText(describeRequest(request))),
       error && createErrorText(error),
+      isEditWaiting &&
+        createHint(
+          "It builds on a change that no connected device has. Switch on all devices, or retire any that is lost.",
+        ),
     ),
-    error
+    error || isEditWaiting
       ? createButton("Discard", () => deleteEdits([sequence]).then(notifyChange))
       : createBadge("warning", getPendingLabel()),
   );

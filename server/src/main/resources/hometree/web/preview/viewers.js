@@ -18,7 +18,10 @@ const MAX_TEXT_BYTES = 256_000;
  */
 export async function createViewer(entry, signal, onerror) {
   // A display name may lack the extension, which the path on disk has.
-  const mayHaveSubtype = ["document", "code", "other"].includes(getFileType(entry));
+  const listedType = getFileType(entry);
+  const mayHaveSubtype =
+    ["document", "code", "other"].includes(listedType) ||
+    (listedType === "photo" && !isBrowserImage(entry));
   const diskEntry = mayHaveSubtype ? await getJson("stat", { id: entry.id }, signal) : entry;
   const type = getFileType(diskEntry);
   if (type === "directory") return createEmptyState(type, "This is a folder");

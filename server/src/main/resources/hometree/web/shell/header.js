@@ -3,7 +3,7 @@ import { IS_PAIRED } from "../core/api.js";
 import { formatCount } from "../core/format.js";
 import { isReachable, liveState, subscribe } from "../core/live.js";
 import { buildLink, buildPathLink, buildSearchLink, getRoute } from "../core/router.js";
-import { isTreeCurrent, phoneState } from "../offline/background.js";
+import { isOnlineOnly, isTreeCurrent, phoneState } from "../offline/background.js";
 import { PICTURES_RULE } from "../core/search-words.js";
 import { createIconButton } from "../ui/controls.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
@@ -92,8 +92,8 @@ function describeSyncState() {
   if (!status || errorCode) return ["warning", "Not connected"];
   if (status.paused) return ["warning", "Sync paused"];
   if (status.state === "recovering") return ["busy", "Catching up"];
-  // Without a stored tree, a phone shows the device's own listings.
-  if (IS_PAIRED && phoneState.manifest && !isTreeCurrent()) return ["busy", "Updating"];
+  if (IS_PAIRED && isOnlineOnly()) return ["warning", "Online only"];
+  if (IS_PAIRED && !isTreeCurrent()) return ["busy", "Updating"];
   if (phoneState.pendingCount > 0)
     return ["busy", `Sending ${formatCount(phoneState.pendingCount, "edit")}`];
   if (status.scoped) return ["good", "Connected"];

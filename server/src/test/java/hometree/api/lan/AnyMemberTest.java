@@ -114,6 +114,51 @@ class AnyMemberTest extends MembersFixture {
                 .equals(receipt));
   }
 
+  @Test
+  void editWithoutItsBaseWaitsWhileAnotherMemberMayHaveIt() throws Exception {
+    String id = createUnpaidBill();
+    pairPhone("");
+    nas.node().setPaused(true);
+    String firstEdit = NOTE_EDIT.formatted(1, id, "typo");
+    JsonNode first = phone.sendJson("POST", "/v1/offline/edits", firstEdit).requireJson();
+    String base = first.path("first_change").asText();
+    String edit =
+        NOTE_EDIT.formatted(2, id, "").replace("'id'", "%s,'required_changes':['%s'],'id'");
+    // It sends no session, as after an import or "Use it as it is".
+    TestClient visitor = createVisitor(desktop);
+
+    for (String member : List.of("base_revisions", "base_changes")) {
+      String body = edit.formatted("'%s':['%s']".formatted(member, base), base);
+      visitor.sendJson("POST", "/v1/offline/edits", body).assertProblem(503, "missing_base");
+    }
+
+    nas.node().setPaused(false);
+    waitForSync(nas, desktop, laptop);
+    String body = edit.formatted("'base_revisions':['%s']".formatted(base), base);
+    JsonNode reply = visitor.sendJson("POST", "/v1/offline/edits", body).requireJson();
+    assertThat(reply.path("duplicate").asBoolean()).isFalse();
+    assertThat(visitor.get("/v1/stat?id=" + id).requireJson().path("attributes").has("note"))
+        .isFalse();
+  }
+
+  @Test
+  void editWhoseBaseNoMemberHasIsApplied() throws Exception {
+    String id = createUnpaidBill();
+    pairPhone("");
+    String lost = "['0123456789abcdef-7']";
+    String edit =
+        NOTE_EDIT
+            .formatted(1, id, "paid")
+            .replace("'id'", "'base_revisions':" + lost + ",'required_changes':" + lost + ",'id'");
+
+    waitUntil(
+        "every member is connected",
+        () -> phone.sendJson("POST", "/v1/offline/edits", edit).getText().contains("receipt"));
+
+    assertThat(phone.get("/v1/stat?id=" + id).requireJson().at("/attributes/note").asText())
+        .isEqualTo("paid");
+  }
+
   /** Returns the ID of the only file of the rule folder "/Unpaid". */
   private String createUnpaidBill() throws IOException {
     Path disk = Files.createDirectory(root.resolve("disk"));
