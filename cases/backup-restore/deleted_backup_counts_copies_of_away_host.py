@@ -9,7 +9,6 @@ worker is left to withdraw it.
 --control runs `volume rescan` before the drive is unplugged, which brings its bundle up to date.
 """
 
-# Expected failure: counts a deleted copy
 
 from core_support import write_random_notes
 from household import wait_for_convergence, wait_until

@@ -9,7 +9,6 @@ scrub then withdraws 1,000 files per step, with a pause of 2 s, and the backup i
 --control deletes the copies on the NAS.
 """
 
-# Expected failure: is current with
 
 from household import wait_for_convergence, wait_until
 from operator_support import IS_CONTROL, Household, run_case

@@ -8,8 +8,6 @@ no scrub is due for 30 days.
 --control kills the host after the deletion has ended.
 """
 
-# Expected failure: copies are on the disk
-# Attempts: 3
 
 import contextlib
 import os

@@ -9,7 +9,6 @@ skips a stopped backup. The scrub reads only what the catalog has.
 --control leaves the backup running.
 """
 
-# Expected failure: counts absent copies
 
 import shutil
 

@@ -8,7 +8,6 @@ write makes BackupWorker open the backup again, and the first plan publishes eac
 --control leaves the disk writable.
 """
 
-# Expected failure: still counts the damaged copy
 
 import subprocess
 import time

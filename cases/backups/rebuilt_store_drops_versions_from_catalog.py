@@ -9,7 +9,6 @@ the new catalog and deletes the intact segments, so the omission becomes permane
 --control damages only one copy of the store.
 """
 
-# Expected failure: the restore omits
 
 import datetime
 import os

@@ -8,7 +8,6 @@ the listing. The backup is never opened, although the index has applied that seg
 --control overwrites that segment with zeros instead.
 """
 
-# Expected failure: intact copies are not restored
 
 from household import wait_for_convergence
 from network_support import run_command

@@ -10,7 +10,6 @@ available". BackupHost.openCopy logs the same failure and reports no suspect, so
 --control gives that copy wrong bytes too, and leaves its inode intact.
 """
 
-# Expected failure: still counts damaged copies
 
 import subprocess
 

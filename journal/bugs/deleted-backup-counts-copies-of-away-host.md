@@ -6,6 +6,6 @@
 
 **Cause.** `OpenBackup.deleteCopies` withdraws only the properties that its replica has. `BackupCopies` counts a property without checking that its backup exists, and no worker is left to withdraw it.
 
-**Fix:** open.
+**Fix.** `DeletedCopySweeper`, on the author of such a property and on the volume's host, withdraws it once the backup's definition is deleted.
 
 **Test.** `cases/backup-restore/deleted_backup_counts_copies_of_away_host.py`.

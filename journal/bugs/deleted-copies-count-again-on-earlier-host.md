@@ -6,6 +6,6 @@
 
 **Cause.** The earlier host keeps the catalog's index. `Catalog` takes an index without segments for a deleted catalog directory and writes it back, and the planner publishes its copies before the scrub has read them.
 
-**Fix:** open.
+**Fix.** If a backup's directory is absent when it is opened, every copy in the index is marked as damaged before anything is published.
 
 **Test.** `cases/backup-restore/deleted_copies_count_again_on_earlier_host.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `CopyStore.deleteAll` deletes subdirectories in the order of their listing, so `current/` can go before `catalog/`, and nothing records that a deletion has begun. The catalog is replayed and published, and no scrub is due for 30 days.
 
-**Fix:** open.
+**Fix.** The catalog is deleted before any copy.
 
 **Test.** `cases/backup-restore/interrupted_deletion_leaves_backup_without_copies.py`.

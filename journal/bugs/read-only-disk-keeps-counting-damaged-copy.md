@@ -6,6 +6,6 @@
 
 **Cause.** Only the catalog on that disk can record the damage. The failed write makes `BackupWorker` open the backup again, and the first plan publishes each copy of the unchanged catalog.
 
-**Fix:** open.
+**Fix.** A scrub saves its findings and its position in the catalog's index first, which is in the host's store.
 
 **Test.** `cases/backups/read_only_disk_keeps_counting_damaged_copy.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `StoreOpener.salvageStore` keeps the rest of `KeySpace.BACKUP`, with the name of the last applied segment, so `Catalog` replays nothing. The next scrub writes that index as the new catalog, and deletes the intact segments.
 
-**Fix:** open.
+**Fix.** A salvage drops the indexes of catalogs, and each is rebuilt from its segments.
 
 **Test.** `cases/backups/rebuilt_store_drops_versions_from_catalog.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** A backup's writes do not advance the marker, so the snapshot is no `old_copy`. Only a plan compares the published properties with the rebuilt index, and `OpenBackup.updatePlan` skips a stopped backup.
 
-**Fix:** open.
+**Fix.** A backup that cannot plan publishes its catalog when it is opened, and withdraws the copies of all other files.
 
 **Test.** `cases/backup-restore/removed_backup_counts_copies_after_disk_rollback.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Catalog` lists its directory with each entry's attributes, and one failed entry fails the listing. The index had applied that segment, and would not have read it.
 
-**Fix:** open.
+**Fix.** The catalog lists only the names of its segments. One that the index still needs and that cannot be read keeps the backup closed, because the failure may pass.
 
 **Test.** `cases/backups/unreadable_catalog_segment_refuses_restore.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `CopyStore.openCopy` catches only `NOT_FOUND`, so `isIntact` throws, and `Scrubber` discards the findings of its whole step. A read reports no suspect for that failure either.
 
-**Fix:** open.
+**Fix.** A copy that cannot be opened is damaged. Its file need not be deleted before it is fetched again.
 
 **Test.** `cases/backups/unreadable_copy_stops_verification.py`.

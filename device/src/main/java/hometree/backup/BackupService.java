@@ -41,6 +41,7 @@ public final class BackupService implements AutoCloseable {
   private final BackupContext context;
   private final BackupHost host;
   private final BackupAdopter adopter;
+  private final DeletedCopySweeper sweeper;
   private final RestorePlans restorePlans = new RestorePlans();
 
   /** Starts the backups that this device hosts. */
@@ -48,6 +49,7 @@ public final class BackupService implements AutoCloseable {
     this.context = context;
     host = new BackupHost(context);
     adopter = new BackupAdopter(context);
+    sweeper = new DeletedCopySweeper(context);
     context.content().getBackupTransfers().serveBackups(host);
   }
 
@@ -177,6 +179,7 @@ public final class BackupService implements AutoCloseable {
 
   @Override
   public void close() {
+    sweeper.close();
     adopter.close();
     host.close();
   }

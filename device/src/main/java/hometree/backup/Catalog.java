@@ -49,6 +49,9 @@ final class Catalog {
   /** Whether a segment that the index lacks was damaged or missing. */
   private boolean isDamaged;
 
+  /** The next attempt then waits for the end of a scrub, or for a start. */
+  private boolean hasCompactionFailed;
+
   /** Opens the catalog in {@code path}, and brings its index in {@code store} up to date. */
   Catalog(ManagedDirectory directory, VolumePath path, KeyValueStore store, Id volume) {
     this.directory = directory;
@@ -61,9 +64,9 @@ final class Catalog {
                     Sha256.computeDigest((volume + "/" + path).getBytes(StandardCharsets.UTF_8)),
                     0,
                     6));
-    directory.listDirectory(
+    directory.listNames(
         path,
-        (name, _) -> {
+        name -> {
           if (SEGMENT_NAME.matcher(name.toString()).matches()) {
             segmentNames.add(name.toString());
           }
@@ -90,15 +93,23 @@ final class Catalog {
    */
   void saveHistories(List<FileHistory> histories) {
     appendSegment(histories);
-    if (segmentNames.size()
-        > MIN_COMPACTED_SEGMENTS + state.historyCount / HISTORIES_PER_ALLOWED_SEGMENT) {
+    if (!hasCompactionFailed
+        && segmentNames.size()
+            > MIN_COMPACTED_SEGMENTS + state.historyCount / HISTORIES_PER_ALLOWED_SEGMENT) {
       compactSegments();
     }
   }
 
   /** Saves the settings without a write to the volume, which a later segment makes up for. */
   void saveStateInIndex() {
-    index.applySegment(segmentNames.getLast(), List.of(), state);
+    saveInIndex(List.of());
+  }
+
+  /** Makes {@code histories} last on this host, even if the volume takes no more writes. */
+  void saveInIndex(List<FileHistory> histories) {
+    if (!isEmpty()) {
+      index.applySegment(segmentNames.getLast(), histories, state);
+    }
   }
 
   /** Returns whether the last segment has left the disk while the volume is attached. */
@@ -114,16 +125,40 @@ final class Catalog {
     return segmentNames.isEmpty();
   }
 
-  /** Writes the whole index as new segments, which also replaces any that are damaged. */
+  /**
+   * Writes the whole index as new segments, which also replaces any that are damaged. If the disk
+   * refuses one, the earlier segments stay instead.
+   */
   void compactSegments() {
-    List<FileChange> deletions =
-        segmentNames.stream()
-            .<FileChange>map(name -> new FileChange.Delete(resolveSegment(name)))
-            .toList();
-    segmentNames.clear();
-    index.forEachPage(this::appendSegment);
-    appendSegment(List.of());
-    var _ = directory.applyChanges(deletions);
+    List<String> oldNames = List.copyOf(segmentNames);
+    long firstNumber = nextNumber;
+    try {
+      index.forEachPage(this::appendSegment);
+      appendSegment(List.of());
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.STORAGE_FAILURE || oldNames.isEmpty()) {
+        throw e;
+      }
+      List<String> newNames = List.copyOf(segmentNames.tailSet(oldNames.getLast(), false));
+      newNames.forEach(segmentNames::remove);
+      saveStateInIndex();
+      if (!deleteSegments(newNames)) {
+        throw e;
+      }
+      nextNumber = firstNumber;
+      hasCompactionFailed = true;
+      LOG.warn("{} is not compacted: {}", path, e.getMessage());
+      return;
+    }
+    oldNames.forEach(segmentNames::remove);
+    var _ = deleteSegments(oldNames);
+  }
+
+  private boolean deleteSegments(List<String> names) {
+    return directory
+        .applyChanges(
+            names.stream().map(name -> new FileChange.Delete(resolveSegment(name))).toList())
+        .isEmpty();
   }
 
   private void appendSegment(List<FileHistory> histories) {

@@ -62,7 +62,8 @@ final class CopyStore {
   }
 
   /**
-   * Opens {@code copy} as a file with {@code permissions}, or returns null if its file is missing.
+   * Opens {@code copy} as a file with {@code permissions}, or returns null if its file is missing
+   * or unreadable.
    */
   @Nullable CopyReader openCopy(Copy copy, int permissions, Runnable onDamage) {
     // The file may move between two attempts.
@@ -74,7 +75,7 @@ final class CopyStore {
       try {
         return new CopyReader(directory.openFile(path), copy, permissions, onDamage);
       } catch (HometreeException e) {
-        if (e.getCode() != ErrorCode.NOT_FOUND) {
+        if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.STORAGE_FAILURE) {
           throw e;
         }
       }
@@ -126,9 +127,10 @@ final class CopyStore {
     var _ = saveHistories(histories, Map.of(), _ -> {});
   }
 
-  /** Deletes every copy and version, and the catalog. */
+  /** Deletes the catalog and then every copy, so that a crash leaves no listed copy absent. */
   void deleteAll() {
     catalog.index.clear();
+    deleteTree(layout.getCatalogPath());
     deleteTree(layout.root());
   }
 
@@ -181,24 +183,31 @@ final class CopyStore {
 
     void deleteDroppedCopies(Map<Id, Arrival> arrivals) {
       List<FileChange> deletions = new ArrayList<>();
+      Set<VolumePath> damagedPaths = new HashSet<>();
       for (FileHistory history : List.copyOf(histories.values())) {
         FileHistory stored = catalog.index.findHistory(history.file());
         Arrival arrival = arrivals.get(history.file());
         for (Copy copy : stored == null ? List.<Copy>of() : stored.copies()) {
           boolean isReplaced = arrival != null && arrival.copy().version().equals(copy.version());
           if (isReplaced || history.findCopy(copy.version()) == null) {
-            deletions.add(new FileChange.Delete(layout.getVersionPath(copy)));
+            List<VolumePath> paths = new ArrayList<>(List.of(layout.getVersionPath(copy)));
             if (!copy.currentPath().isEmpty()) {
-              deletions.add(new FileChange.Delete(layout.getCurrentPath(copy)));
+              paths.add(layout.getCurrentPath(copy));
               freedPaths.add(Names.foldText(copy.currentPath()));
             }
+            paths.forEach(path -> deletions.add(new FileChange.Delete(path)));
+            damagedPaths.addAll(copy.isDamaged() ? paths : List.of());
           }
           if (isReplaced) {
             putCopy(history.file(), copy.withCurrentPath("").withDamage(true));
           }
         }
       }
-      requireSuccess(directory.applyChanges(deletions));
+      // A file with a damaged inode cannot be deleted either.
+      requireSuccess(
+          directory.applyChanges(deletions).stream()
+              .filter(failure -> !damagedPaths.contains(failure.change().path()))
+              .toList());
       deletions.forEach(deletion -> vacatedPaths.add(deletion.path()));
     }
 

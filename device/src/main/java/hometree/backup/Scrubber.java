@@ -71,9 +71,16 @@ final class Scrubber {
     if (step != null && step.isDone()) {
       Step finished = Futures.awaitResult(step);
       step = null;
-      save.accept(applyFindings(finished));
-      if (isStepOfSweep && !isRestartDue) {
-        finishSweepStep(finished.position());
+      List<FileHistory> findings = applyFindings(finished);
+      // A disk that is failing may refuse the catalog's update.
+      store.catalog.saveInIndex(findings);
+      boolean hasSweepEnded =
+          isStepOfSweep && !isRestartDue && finishSweepStep(finished.position());
+      save.accept(findings);
+      if (hasSweepEnded) {
+        store.catalog.compactSegments();
+        waiters.forEach(waiter -> waiter.complete(true));
+        waiters.clear();
       }
     }
     if (state.scrubbedMillis == 0) {
@@ -101,18 +108,16 @@ final class Scrubber {
     return isSweepDue;
   }
 
-  private void finishSweepStep(Id position) {
+  /** Returns whether that was the last step. */
+  private boolean finishSweepStep(Id position) {
     CatalogState state = store.catalog.state;
     state.scrubPosition = position;
     nextStepNanos = context.scheduler().getMonotonicNanos() + STEP_TIME.toNanos();
     if (position.isNone()) {
       state.scrubbedMillis = context.clock().millis();
-      store.catalog.compactSegments();
-      waiters.forEach(waiter -> waiter.complete(true));
-      waiters.clear();
-    } else {
-      store.catalog.saveHistories(List.of());
     }
+    store.catalog.saveStateInIndex();
+    return position.isNone();
   }
 
   private void startStep(boolean isOfSweep, List<FileHistory> histories) {

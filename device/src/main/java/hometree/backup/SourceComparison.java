@@ -165,7 +165,9 @@ final class SourceComparison {
   }
 
   private FileHistory deriveSpans(SpanDeriver deriver, int row, Interval times) {
-    SourceFiles.Listing listing = listingsByFolder.get(deriver.folder());
+    SourceFiles.Listing listing =
+        listingsByFolder.getOrDefault(
+            deriver.folder(), listingsByFolder.get(SourceFiles.toPathPrefix(deriver.folder())));
     SourceHistory.Trace trace = deriver.trace();
     boolean isOwnFolderChanged = listing == null || isFolderChanged(listing.node());
     boolean isGrouped =

@@ -42,7 +42,9 @@ final class SourceFiles {
    * The disk entries at and below one listing: that of the source, or of a folder, group, device or
    * volume in it.
    *
-   * @param folder the path of that listing, with a final slash, or empty
+   * @param folder the path of that listing, with a final slash, or empty. A virtual folder that
+   *     lists an entry and a directory above it shows that entry twice. Those entries form another
+   *     listing, with one more slash for each such directory
    * @param node the virtual folder that it is, or of which it is a group
    * @param topRows the rows that it lists itself
    * @param rows the files and empty directories
@@ -94,6 +96,15 @@ final class SourceFiles {
     return files;
   }
 
+  /** Returns the start of the paths in the {@link Listing#folder} {@code folder}. */
+  static String toPathPrefix(String folder) {
+    int length = folder.length();
+    while (length > 0 && folder.charAt(length - 1) == '/') {
+      length--;
+    }
+    return length == 0 ? "" : folder.substring(0, length + 1);
+  }
+
   /** Returns whether the source has a virtual folder. */
   boolean isVirtual() {
     return !fieldTests.isEmpty();
@@ -125,7 +136,7 @@ final class SourceFiles {
       names.addFirst(Names.decodeName(table.readWinner(ancestor).body().data()));
     }
     return new Placement(
-        listing.folder() + String.join("/", names),
+        toPathPrefix(listing.folder()) + String.join("/", names),
         winner.body().parent(),
         winner.body().type() == RecordType.FILE ? winner.contentVersion() : Id.NONE);
   }
@@ -180,8 +191,14 @@ final class SourceFiles {
           default -> null;
         };
     RowAccess.Children children = access.getChildren(treePath);
-    Listing listing = new Listing(folder, node, children.rows(), new RoaringBitmap());
-    addListing(listing, children.omitsHidden());
+    List<RoaringBitmap> levels =
+        node == null ? List.of(children.rows()) : splitByNesting(children.rows());
+    for (int level = 0; level < levels.size(); level++) {
+      addListing(
+          new Listing(folder + "/".repeat(level), node, levels.get(level), new RoaringBitmap()),
+          children.omitsHidden());
+    }
+    Listing listing = listings.get(listings.size() - levels.size());
     int container = navigator.getContainer(location);
     if (container != NONE) {
       listingsById.put(table.getRecordId(container), listing);
@@ -194,6 +211,27 @@ final class SourceFiles {
     for (Entry subfolder : children.subfolders()) {
       addListings(TreePaths.joinPath(treePath, subfolder.name()), folder + subfolder.name() + "/");
     }
+  }
+
+  /** Returns {@code rows} by the number of their ancestors among them. */
+  private List<RoaringBitmap> splitByNesting(RoaringBitmap rows) {
+    if (rows.stream().noneMatch(row -> table.getType(row) == RecordType.DIRECTORY)) {
+      return List.of(rows);
+    }
+    List<RoaringBitmap> levels = new ArrayList<>();
+    for (int row : rows) {
+      int level = 0;
+      for (int ancestor = view.getRowAccess().findContainerRow(row);
+          ancestor != NONE && table.getType(ancestor) == RecordType.DIRECTORY;
+          ancestor = view.getRowAccess().findContainerRow(ancestor)) {
+        level += rows.contains(ancestor) ? 1 : 0;
+      }
+      while (levels.size() <= level) {
+        levels.add(new RoaringBitmap());
+      }
+      levels.get(level).add(row);
+    }
+    return levels;
   }
 
   private void addListing(Listing listing, IntPredicate omitsHidden) {

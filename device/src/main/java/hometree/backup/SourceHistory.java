@@ -101,8 +101,11 @@ final class SourceHistory {
         path = Names.decodeName(revision.body().data()) + (path.isEmpty() ? "" : "/" + path);
         Id parent = revision.body().parent();
         for (String folder : listFolders(current, parent, millis)) {
-          placements.putIfAbsent(
-              folder, new Placement(folder + path, own.body().parent(), version));
+          // The outermost link has the first listing; see SourceFiles.Listing.
+          Placement moved = new Placement(folder + path, own.body().parent(), version);
+          for (String key = folder; moved != null; key += "/") {
+            moved = placements.put(key, moved);
+          }
         }
         // Moves on two unsynced hosts can form a cycle.
         current = visited.add(parent) ? findDirectory(parent) : null;

@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -262,6 +263,19 @@ public final class ManagedDirectory {
                   visitor.accept(name, attributes);
                 }
               });
+          return true;
+        });
+  }
+
+  /** As {@link #listDirectory}, but also of entries whose attributes cannot be read. */
+  public void listNames(VolumePath directory, Consumer<FileName> visitor) {
+    runOperation(
+        directory,
+        directories -> {
+          BasicFileAttributes own = directories.readAttributes(directory);
+          if (own != null && own.isDirectory()) {
+            directories.openDirectory(directory).visitNames(visitor::accept);
+          }
           return true;
         });
   }

@@ -145,6 +145,7 @@ final class StoreOpener {
             KeySpace.LOG.startKey().toByteArray(), value -> copyBatchIfIntact(value, target));
       }
       deleteCredentials(target);
+      deleteBackupIndexes(target);
       target.write(List.of(new Mutation(KeySpace.VERSION.startKey().toByteArray(), null)), false);
       SyncEngine.markNew(target);
     }
@@ -158,6 +159,16 @@ final class StoreOpener {
           if (!Transport.isOwnKey(key)) {
             store.write(List.of(new Mutation(key, null)), false);
           }
+          return true;
+        });
+  }
+
+  /** An index with a hole would pass for complete. Each is rebuilt from its catalog. */
+  private static void deleteBackupIndexes(KeyValueStore store) {
+    store.scan(
+        KeySpace.BACKUP.startKey().toByteArray(),
+        (key, _) -> {
+          store.write(List.of(new Mutation(key, null)), false);
           return true;
         });
   }

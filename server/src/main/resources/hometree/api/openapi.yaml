@@ -393,14 +393,15 @@ paths:
                 properties:
                   volume: { type: string }
                   next_cursor: { type: [string, "null"] }
-                  incomplete: { type: boolean, description: "The backup began after that time, or its versions have expired, so entries may be absent" }
+                  incomplete: { type: boolean, description: "Whether `warnings` has any" }
+                  warnings: { type: array, items: { type: string }, description: "Why the path may have had other entries than the pages list. Any page can add one" }
                   entries:
                     type: array
                     items:
                       type: object
                       properties:
                         path: { type: string }
-                        state: { enum: [exact, outdated, missing, empty_directory] }
+                        state: { enum: [exact, uncertain, outdated, missing, empty_directory] }
                         id: { type: string }
                         version: { type: string }
                         size: { type: integer }

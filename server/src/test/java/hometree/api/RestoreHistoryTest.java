@@ -205,7 +205,6 @@ class RestoreHistoryTest extends BackupFixture {
     String newPath = (parent.isEmpty() ? "" : parent + "/") + "n" + ++nameCount;
     String newFile = newPath + (random.nextBoolean() ? ".jpg" : ".txt");
     boolean isMovable = !directory.isEmpty() && !directory.equals("inner");
-    // A folder that links an entry and one above it lists that entry twice.
     String linkable = isMovable && random.nextBoolean() ? directory : file;
     switch (files.size() < 3 ? 0 : random.nextInt(12)) {
       case 0, 1 -> editFile(random.nextBoolean() ? newFile : newPath + "/f" + nameCount + ".jpg");
@@ -217,11 +216,7 @@ class RestoreHistoryTest extends BackupFixture {
         }
       }
       case 9 -> deleteEntry(isMovable && random.nextInt(4) == 0 ? directory : file);
-      default -> {
-        if (linkedPaths.contains(linkable) || !overlapsLink(linkable)) {
-          setLinked(linkable, !linkedPaths.contains(linkable));
-        }
-      }
+      default -> setLinked(linkable, !linkedPaths.contains(linkable));
     }
   }
 
@@ -232,9 +227,6 @@ class RestoreHistoryTest extends BackupFixture {
 
   private void moveEntry(String path, String newPath) throws IOException {
     List<String> moved = linkedPaths.stream().filter(each -> isWithin(each, path)).toList();
-    if (!moved.isEmpty() && linkedPaths.stream().anyMatch(each -> isWithin(newPath, each))) {
-      return;
-    }
     Path source = root.resolve("docs").resolve(path);
     if (Files.isRegularFile(source) && !copiedContents.contains(Files.readString(source))) {
       unconfirmedContents.add(Files.readString(source));
@@ -271,10 +263,6 @@ class RestoreHistoryTest extends BackupFixture {
             "{'folder':'%s','ids':['%s']}".formatted(ALBUM, id))
         .requireJson();
     var _ = isLinked ? linkedPaths.add(path) : linkedPaths.remove(path);
-  }
-
-  private boolean overlapsLink(String path) {
-    return linkedPaths.stream().anyMatch(each -> isWithin(path, each) || isWithin(each, path));
   }
 
   private static boolean isWithin(String path, String ancestor) {
@@ -316,9 +304,10 @@ class RestoreHistoryTest extends BackupFixture {
           if (path.endsWith(".jpg")) {
             pathsBySource.put(PHOTOS, path.substring(path.lastIndexOf('/') + 1));
           }
+          Map<String, String> album = filesBySource.computeIfAbsent(ALBUM, _ -> new TreeMap<>());
           linkedPaths.stream()
               .filter(link -> isWithin(path, link))
-              .forEach(link -> pathsBySource.put(ALBUM, path.substring(link.lastIndexOf('/') + 1)));
+              .forEach(link -> album.put(path.substring(link.lastIndexOf('/') + 1), content));
           pathsBySource.forEach((source, each) ->
               filesBySource.computeIfAbsent(source, _ -> new TreeMap<>()).put(each, content));
         });

@@ -148,6 +148,24 @@ class RestoreTest extends BackupFixture {
   }
 
   @Test
+  void fileThatAFolderListsTwiceIsRestoredAtBothPaths() throws IOException {
+    writeFile("camera/beach.jpg", "beach");
+    writeFile("camera/notes.txt", "notes");
+    syncDisk();
+    TestClient client = laptop.getClient();
+    client.sendJson("PUT", "/v1/folders?path=/Trip", "{'rule':'ext:jpg'}").requireJson();
+    String id = client.get("/v1/stat?path=" + DOCS + "/camera").requireJson().path("id").asText();
+    client
+        .sendJson("POST", "/v1/folders/link", "{'folder':'/Trip','ids':['%s']}".formatted(id))
+        .requireJson();
+    addBackup("/Trip");
+
+    assertThat(restoreFiles(nas, "/Trip", null))
+        .isEqualTo(
+            Map.of("beach.jpg", "beach", "camera/beach.jpg", "beach", "camera/notes.txt", "notes"));
+  }
+
+  @Test
   void removedVolumeIsRestoredAsItWasLast() throws IOException {
     writeFile("letter.txt", "letter");
     addBackup(DOCS);
