@@ -1,7 +1,8 @@
 """A copy of an exFAT drive is not taken for the drive, and a copy onto it leaves it available (VOL4).
 
 Trigger: `rsync -rt` copies a portable exFAT drive to an exFAT stick, which is plugged in after the drive has left.
-Other volumes, on ext4 and on exFAT, are then copied onto the drive, while the device runs and while it is stopped.
+Other volumes, on ext4 and on exFAT, are then copied onto the drive, also with --delete, while the device runs and
+while it is stopped.
 Cause: all FAT roots have one identity, so only the marker, which rsync copies, told the disks apart.
 --control passes --exclude=.hometree.
 """
@@ -54,7 +55,15 @@ def find_violation():
             run_shell(f"{RSYNC} card/ moved/", root)
             laptop.start_process()
             names = ["beach.jpg", "clip.mov", "letter.txt", "wedding.mp4"]
-            violation = compare_drive("after a copy from exFAT", "idle", names)
+            if violation := compare_drive("after a copy from exFAT", "idle", names):
+                return violation
+            run_shell(f"{RSYNC} --delete card/ moved/", root)
+            if violation := compare_drive("after a mirror of other files", "idle", ["clip.mov"]):
+                return violation
+            laptop.stop_process()
+            run_shell(f"{RSYNC} --delete card/ moved/", root)
+            laptop.start_process()
+            violation = compare_drive("after a second mirror", "idle", ["clip.mov"])
             laptop.stop_process()
             return violation
 

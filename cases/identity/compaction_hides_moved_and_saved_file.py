@@ -7,7 +7,6 @@ as missing. --control omits the other edits.
 Cause: ChangeTracker.findCandidateRecords indexes the size of each row's winner. The size with which the file arrived
 is still in its history, but a compaction removes the row of that revision, so the file is no candidate.
 """
-# Expected failure: the moved file has no tag
 
 import shutil
 

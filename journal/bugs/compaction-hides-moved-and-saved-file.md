@@ -1,11 +1,11 @@
-# A compaction hid a moved file that had been saved once
+# A compaction hid a file that was moved and then saved
 
-**Found by** the independent test of the core.
+**Found by.** The independent test of the core.
 
-**Symptom.** A tagged file was moved to an offline laptop and saved once. If the laptop compacted its index before the sync, the tag was listed as missing.
+**How it showed.** A tagged file moved to an offline laptop, and was saved there. If the laptop compacted its index before the sync, the tag stayed missing.
 
-**Cause.** `ChangeTracker.findCandidateRecords` indexes the size of the winner of each row. The earlier size is still in the history, but a compaction removes its row.
+**Cause.** `ChangeTracker` indexed candidates by the size in each row, and a compaction keeps earlier revisions only in the history of the last row.
 
-**Fix:** open.
+**Fix.** A file's first row is indexed by every size in its history.
 
 **Test.** `cases/identity/compaction_hides_moved_and_saved_file.py`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.scan.disk.FileStatus;
+import hometree.testing.KnownIssues;
 import hometree.testing.Waiting;
 import java.time.Duration;
 import java.util.List;
@@ -260,6 +261,30 @@ class IdentityLimitsTest extends IdentityTestBase {
           scanAndHash(laptop);
           return listTaggedPaths(laptop, "kept").equals(List.of("a/new"));
         });
+  }
+
+  /** A later annotation names only the ID, and not the version that its device listed. */
+  @Test
+  void unsyncedTagOfANewFileStaysWithItWhenTheReplacedInodeReturns() throws Exception {
+    runScript("mkdir a trash; echo beach > a/photo");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "kept");
+    runAndScan("true", "mv a/photo trash; echo hotel room > a/photo");
+    TestDevice nas = createSyncedDevice("nas");
+    addTag(nas, "a/photo", "hotel");
+    runScript("mv trash/photo a/returned");
+    Waiting.waitUntil(
+        "the first tag is only on the returned file",
+        () -> {
+          scanAndHash(laptop);
+          return listTaggedPaths(laptop, "kept").equals(List.of("a/returned"));
+        });
+
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    KnownIssues.expectFailure(
+        "a/returned", () -> assertThat(listTaggedPaths(laptop, "hotel")).contains("a/photo"));
   }
 
   @ParameterizedTest

@@ -296,6 +296,14 @@ public interface VolumeFileSystem {
   }
 
   /**
+   * Returns the serial number, as Windows shows it, of the root's disk if that has FAT or exFAT, or
+   * 0. {@code status} is that of an entry without a ctime on this disk.
+   */
+  default int readFatSerial(FileStatus status) throws IOException {
+    return 0;
+  }
+
+  /**
    * Returns the birth time that a driver omits from the status of {@code path}, in its own unit, or
    * 0.
    */

@@ -200,7 +200,7 @@ final class ChangeTracker {
 
   /**
    * Returns a superset of the hosted files whose size is {@code key} and of the hosted directories
-   * whose name has that {@link SourceIndex} key, in any row.
+   * whose name has that {@link SourceIndex} key, in any retained revision.
    */
   RoaringBitmap findCandidateRecords(ReplicaSnapshot snapshot, long key) {
     RecordTable table = snapshot.getTable();
@@ -210,14 +210,29 @@ final class ChangeTracker {
     IntPredicate isHosted = createHostedFilter(snapshot, _ -> {});
     for (; indexedRowCount < snapshot.getRowCount(); indexedRowCount++) {
       int row = indexedRowCount;
-      if (table.getType(row) == RecordType.FILE && isHosted.test(row) && table.getSize(row) > 0) {
-        candidatesByKey.addValue(table.getSize(row), table.getRecord(row));
+      if (table.getType(row) == RecordType.FILE && isHosted.test(row)) {
+        for (long size : listNewSizes(table, row)) {
+          if (size > 0) {
+            candidatesByKey.addValue(size, table.getRecord(row));
+          }
+        }
       } else if (table.getType(row) == RecordType.DIRECTORY && isHosted.test(row)) {
         candidatesByKey.addValue(
             SourceIndex.computeKey(new FileName(table.readData(row))), table.getRecord(row));
       }
     }
     return candidatesByKey.findValues(key);
+  }
+
+  /** After a compaction, the first row of a file holds the revisions that have lost their rows. */
+  private static long[] listNewSizes(RecordTable table, int row) {
+    return table.getPreviousRow(row) != NONE
+            || table.getRevisionId(row).equals(table.getRecordId(table.getRecord(row)))
+        ? new long[] {table.getSize(row)}
+        : EntryHistory.readFrom(table, row).revisions().stream()
+            .mapToLong(revision -> revision.body().size())
+            .distinct()
+            .toArray();
   }
 
   /** Returns the current row of the property's subject if it is an affected entry, else NONE. */

@@ -48,7 +48,6 @@ final class ContentMatcher {
     this.size = size;
     this.matches = matches;
     this.sources = sources;
-    sources.streamAll().filter(source -> source.digest() != null).forEach(this::addDeletionTime);
   }
 
   /** Returns whether a candidate that may be a moved source waits for its digest. */
@@ -113,7 +112,11 @@ final class ContentMatcher {
         .toList();
   }
 
-  private void addDeletionTime(Source source) {
+  /** Must be called for each source before the first candidate is matched. */
+  void addDeletionTime(Source source) {
+    if (source.digest() == null) {
+      return;
+    }
     earliestDigestDeletionMillis = Math.min(earliestDigestDeletionMillis, source.deletionMillis());
     digestDeletionMinutes.add(toMinute(source.localDeletionMillis()));
   }

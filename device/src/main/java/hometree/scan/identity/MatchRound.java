@@ -230,25 +230,24 @@ final class MatchRound {
   }
 
   private void matchFilesOfSize(long size) {
+    RoaringBitmap records = tracker.findCandidateRecords(snapshot, size);
     SizeSources sources =
         new SizeSources(
-            context,
-            size,
-            tracker.findSourceRecords(size),
-            tracker.takeScratchMap(snapshot, ChangeTracker.ScratchIndex.SOURCES_OF_SIZE));
+            context, tracker.takeScratchMap(snapshot, ChangeTracker.ScratchIndex.SOURCES_OF_SIZE));
     ContentMatcher matcher = new ContentMatcher(context, size, sources, matches);
-    RoaringBitmap records = tracker.findCandidateRecords(snapshot, size);
+    RenameMatcher renameMatcher = new RenameMatcher(context, tracker, records);
+    sources.indexRecords(
+        size,
+        tracker.findSourceRecords(size),
+        source -> {
+          matcher.addDeletionTime(source);
+          renameMatcher.matchSource(source, matches);
+          matches.drainEdgesIfFull(edits);
+        });
     boolean needsSuggestions =
         records.getCardinality() <= MAX_HASHED_SUGGESTIONS
             && !records.isEmpty()
             && sources.streamAll().anyMatch(this::isMissingWithDigest);
-    RenameMatcher renameMatcher = new RenameMatcher(context, tracker, records);
-    sources
-        .streamAll()
-        .forEach(source -> {
-          renameMatcher.matchSource(source, matches);
-          matches.drainEdgesIfFull(edits);
-        });
     for (int record : records) {
       Candidate candidate = context.findCandidate(snapshot.findRow(record), RecordType.FILE);
       if (candidate != null) {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,10 +40,14 @@ final class SizeSources {
   private final RoaringBitmap rows = new RoaringBitmap();
   private final Int2ObjectLinkedOpenHashMap<Source> cache = new Int2ObjectLinkedOpenHashMap<>();
 
-  /** Indexes those of {@code records} that are deleted files of {@code size}, in an empty map. */
-  SizeSources(MatchContext context, long size, RoaringBitmap records, HashMultimap recordsByKey) {
+  /** {@code recordsByKey} must be empty. */
+  SizeSources(MatchContext context, HashMultimap recordsByKey) {
     this.context = context;
     this.recordsByKey = recordsByKey;
+  }
+
+  /** Indexes and visits those of {@code records} that are deleted files of {@code size}. */
+  void indexRecords(long size, RoaringBitmap records, Consumer<Source> visitor) {
     RoaringBitmap currentRows = new RoaringBitmap();
     records.stream()
         .map(context.snapshot()::findRow)
@@ -53,6 +58,7 @@ final class SizeSources {
       if (source != null && source.type() == RecordType.FILE && source.size() == size) {
         rows.add(row);
         indexSource(source);
+        visitor.accept(source);
       }
     }
   }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the disk at a volume's path is that volume, current, and this device's. */
@@ -285,30 +286,32 @@ public final class VolumeGuard {
 
   /**
    * Returns whether a copy of another volume has replaced this one's marker with {@code foreign},
-   * on a root without an identity. Each of the tag, the mount and the sample may fit another disk,
-   * and the copy may have removed the tag or the files, so two of them must agree.
+   * on a root without an identity. Each of the tag, the serial number, the mount and the sample may
+   * fit another disk, and the copy may have removed the tag or the files, so two of them must
+   * agree.
    */
   private boolean isOverwrittenDisk(ReplicaSnapshot snapshot, FileStatus root, Marker foreign)
       throws IOException {
     List<String> tags = fileSystem.listMarkerTags();
-    boolean hasTag = tags.contains(attachment.volume().toString());
+    String ownTag = attachment.volume().toString();
+    if (!tags.equals(List.of(ownTag)) && !isCopied(foreign, root)) {
+      return false;
+    }
     boolean isMounted = mounts.isRecognised(VolumePath.ROOT, root);
-    if (!(tags.equals(List.of(attachment.volume().toString())) || isCopied(foreign, root))
-        || !(hasTag || isMounted)) {
-      return false;
-    }
-    if (hasTag && isMounted) {
-      return true;
-    }
-    if (!RecordedFiles.matchesDisk(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT)
-        || !isStillMounted(root)) {
-      return false;
-    }
-    if (!isMounted) {
-      // The scan position was lost with the marker.
+    boolean hasSerial = mounts.hasRecordedSerial(root);
+    long signCount =
+        Stream.of(tags.contains(ownTag), hasSerial, isMounted).filter(sign -> sign).count();
+    boolean isRecognised =
+        signCount > 1
+            || (signCount == 1
+                && RecordedFiles.matchesDisk(
+                    snapshot, attachment.volume(), fileSystem, VolumePath.ROOT)
+                && isStillMounted(root));
+    if (isRecognised && !isMounted && !hasSerial) {
+      // It may be an old copy, whose scan position was lost with the marker.
       mounts.getUnconfirmedDisks().addDisk(attachment.volume());
     }
-    return true;
+    return isRecognised;
   }
 
   /** Without a root identity, a disk with the tags of two volumes may be either of them. */

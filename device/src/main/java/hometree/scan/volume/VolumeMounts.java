@@ -133,10 +133,16 @@ public final class VolumeMounts {
         || (status.hasUniqueIdentity() && !fileSystemIds.hasOtherId(path));
   }
 
+  /** Returns whether {@code root} is on the FAT disk that was last recognised at the root. */
+  boolean hasRecordedSerial(FileStatus root) throws IOException {
+    return fileSystemIds.hasRecordedSerial(root);
+  }
+
   /** Notes that the disk at {@code path} holds the entries of {@code directory}. */
   public void markRecognised(Id directory, VolumePath path, FileStatus status) {
-    if (status.hasUniqueIdentity() && !isRecognised(path, status)) {
-      fileSystemIds.recordId(path);
+    if ((status.hasUniqueIdentity() || (path.isRoot() && !status.hasChangeTime()))
+        && !isRecognised(path, status)) {
+      fileSystemIds.recordId(path, status);
     }
     recognisedDisks.put(path, new MountedDirectory(status.identity(), status.mountId()));
     unavailableMountPoints.remove(directory);

@@ -176,9 +176,6 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
         && (text.contains(IDENTITY_KEY) || inodeLine.isEmpty() || !text.contains(inodeLine));
   }
 
-  /** Returns the serial of the FAT or exFAT disk with the root, as Windows shows it, or 0. */
-  protected abstract int readFatSerial(FileStatus status) throws IOException;
-
   /** Returns the marker's line with the serial of the disk with {@code status}, or "". */
   private String formatSerialLine(@Nullable FileStatus status) throws IOException {
     int serial = status == null || status.hasChangeTime() ? 0 : readFatSerial(status);

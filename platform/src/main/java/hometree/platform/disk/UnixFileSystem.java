@@ -137,7 +137,7 @@ public abstract class UnixFileSystem extends DirectoryFileSystem {
   }
 
   @Override
-  protected final int readFatSerial(FileStatus status) throws IOException {
+  public final int readFatSerial(FileStatus status) throws IOException {
     VolumeMount mount = listMounts().get(VolumePath.ROOT);
     return mount == null || mount.blockDevice().isEmpty()
         ? 0

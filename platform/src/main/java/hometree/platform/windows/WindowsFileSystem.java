@@ -129,7 +129,7 @@ public final class WindowsFileSystem extends DirectoryFileSystem {
   }
 
   @Override
-  protected int readFatSerial(FileStatus status) {
+  public int readFatSerial(FileStatus status) {
     return listMounts().isEmpty() ? (int) status.mountId() : 0;
   }
 
