@@ -14,3 +14,10 @@ A key by name alone was not enough: 400 directories with the same 500 names woul
 The maps belong to the `ChangeTracker` and are emptied for each use, since memory outside the heap is freed only by a collection.
 
 **Cost.** A lookup returns the last 256 deletions with its key; before, it returned all, and the first 16 that passed were used. While more than 2,048 matches are pending, a source's limit of 16 applies to each batch.
+
+| Tagged files of one size move to another volume | `36c0bc8c` | Now |
+|---|---|---|
+| 20,000 with a heap of 1 GB, until none is missing; three simultaneous pairs of runs at a load of about 130 on 32 cores | 47.9, 44.4 and 51.3 s | 40.4, 40.0 and 55.8 s |
+| 100,000 with a heap of 128 MB, one run under load, while each source was still loaded three times in a round | Not run | The device kept running, but 70,874 were still missing after 291 s |
+
+Each batch of digests starts a round over all files of that size, so such a move stays slow.

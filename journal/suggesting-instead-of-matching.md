@@ -16,7 +16,8 @@ A suggestion exists only for a *missing* entry. It can therefore replace a match
 | A reused path before a rolled-back device's first sync | Stays. Every save by rename while a device is off looks the same |
 | The same, if the new file was annotated before that sync | Stays. The person saw the earlier annotations on it, and one ID holds both |
 
-With the four removals, no seed of 1,300 `FILES` and 800 `DISKS` from 0 failed, on builds with some or all of them. The oracle is unchanged.
+With the four removals, none of 400 `FILES`, 400 `DISKS` and 100 `CLOCKS` seeds from 910,000,000 failed. The oracle is unchanged.
+Of 2,600 seeds from 900,000,000 on a slightly earlier build, two failed, as they do on `36c0bc8c`: [one on clock skew](bugs/clock-skew-hides-emptied-directory.md), and [one that is open](bugs/unsynced-annotation-leaves-with-corrected-save.md).
 
 ## The oracle's three exemptions
 
