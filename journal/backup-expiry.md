@@ -32,11 +32,11 @@ An ending of format 1 has no second reading. Its days count from the first date 
 
 ## Succession
 
-| Option (only the last was built) | Verdict |
+| Option | Verdict |
 |---|---|
-| Look the copy up when it is read | Publishing, scrubbing and `current/` would each need the reverse link |
+| Only look the copy up when it is read | Publishing, scrubbing and `current/` would each need the reverse link |
 | Move the copy to the new file | A restore of an earlier time would lack it |
-| Duplicate it, when the owner cannot supply the file | Chosen. It takes the space that the download would have taken. On a full disk the version only stays, and `--before` restores it |
+| Duplicate it, when the owner cannot supply the file | Chosen. It takes the space that the download would have taken. Until then, as on a full disk, a restore looks it up |
 
 The index has up to four keys for each version, and none for a current copy. Keeping a version takes less evidence than restoring it under a new ID: a wrong guess there only costs space.
 

@@ -79,16 +79,24 @@ final class BackupHost implements BackupSource, AutoCloseable {
       OpenBackup backup = worker.awaitOpen(deadline);
       FileHistory history =
           backup == null ? null : backup.store.catalog.index.findHistory(key.file());
-      Copy copy = history == null ? null : history.findCopy(key.version());
-      if (backup == null
-          || history == null
-          || copy == null
-          || copy.isDamaged()
-          || copy.size() != key.size()
-          || !isVisible(history, copy, new SpanVisibility(context, worker.id, reader))) {
+      if (backup == null || history == null) {
         continue;
       }
-      Runnable onDamage = () -> backup.scrubber.reportSuspect(key.file());
+      Predecessors.Match match =
+          history.hasIntactCopy(key.version())
+              ? null
+              : new Predecessors(context, backup.store.catalog.index, worker.id).findMatch(history);
+      Copy copy = match != null ? match.copy() : history.findCopy(key.version());
+      Id listedVersion = match != null ? match.revision().contentVersion() : key.version();
+      if (copy == null
+          || !copy.version().equals(key.version())
+          || copy.isDamaged()
+          || copy.size() != key.size()
+          || !isVisible(history, listedVersion, new SpanVisibility(context, worker.id, reader))) {
+        continue;
+      }
+      Id storedFile = match != null ? match.version().history().file() : key.file();
+      Runnable onDamage = () -> backup.scrubber.reportSuspect(storedFile);
       try {
         int permissions =
             RecordedPermissions.findPermissions(
@@ -188,6 +196,7 @@ final class BackupHost implements BackupSource, AutoCloseable {
       DeviceId reader) {
     return new CatalogReader(
         catalog,
+        new Predecessors(context, catalog.index, worker.id),
         preview,
         new SpanVisibility(context, worker.id, reader),
         millis,
@@ -221,9 +230,9 @@ final class BackupHost implements BackupSource, AutoCloseable {
     return (open != null ? open : worker.runCommand(backup -> backup)).store.catalog;
   }
 
-  private static boolean isVisible(FileHistory history, Copy copy, SpanVisibility visibility) {
+  private static boolean isVisible(FileHistory history, Id version, SpanVisibility visibility) {
     return history.spans().stream()
-        .anyMatch(span -> span.version().equals(copy.version()) && visibility.test(history, span));
+        .anyMatch(span -> span.version().equals(version) && visibility.test(history, span));
   }
 
   private void updateWorkers() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CatalogReader(
     Catalog catalog,
+    Predecessors predecessors,
     @Nullable PlanPreview preview,
     BiPredicate<FileHistory, Span> isVisible,
     long millis,
@@ -68,7 +69,7 @@ record CatalogReader(
                         history.isDirectory(),
                         span.version(),
                         span.isUncertain() || hasFutureChange(span))
-                    .withCopy(span.version(), history.findBestCopy(span)));
+                    .withCopy(span.version(), predecessors.findBestCopy(history, span)));
           }
         }
         if (files.size() >= RestoreQuery.MAX_PAGE_FILES

@@ -36,6 +36,21 @@ record Copy(
         && permissions == other.permissions;
   }
 
+  /** Returns the same stored bytes as a copy of another file. */
+  Copy withAttributes(Id newVersion, long newModifiedMillis, int newPermissions) {
+    return new Copy(
+        newVersion,
+        size,
+        newModifiedMillis,
+        newPermissions,
+        sha256,
+        blockChecksums,
+        copiedMillis,
+        versionPath,
+        currentPath,
+        isDamaged);
+  }
+
   Copy withCurrentPath(String path) {
     return new Copy(
         version,

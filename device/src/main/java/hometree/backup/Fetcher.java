@@ -12,7 +12,6 @@ import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.runtime.WorkClass;
-import hometree.scan.record.RecordedPermissions;
 import hometree.tree.Entry;
 import hometree.tree.copies.Fingerprint;
 import java.nio.ByteBuffer;
@@ -332,7 +331,15 @@ final class Fetcher implements AutoCloseable {
   private Download fetchFile(Id file, VolumeQueue queue) {
     OpenedFile source = context.content().getBackupTransfers().openOriginal(file, isOnline(queue));
     try (ChunkReader reader = source.reader()) {
-      Download download = stageContent(reader, source.revision());
+      Revision revision = source.revision();
+      Download download =
+          stageContent(
+              reader,
+              revision,
+              revision.contentVersion(),
+              revision.body().size(),
+              revision.body().modifiedMillis(),
+              null);
       byte[] recorded =
           Fingerprint.findSha256(context.replica().getSnapshot(), file, download.copy().version());
       if (recorded != null
@@ -353,48 +360,25 @@ final class Fetcher implements AutoCloseable {
     if (match == null) {
       return null;
     }
-    Copy source = match.version().copy();
-    Revision revision = match.revision();
-    int permissions =
-        RecordedPermissions.findPermissions(
-            context.replica().getSnapshot(),
-            match.version().history().file(),
-            source.version(),
-            source.permissions());
-    // Only a file that kept its mtime is likely to have kept its permissions.
-    if (match.isEqual() && source.modifiedMillis() != revision.body().modifiedMillis()) {
-      permissions &= 0700;
-    }
-    try (CopyReader reader = store.openCopy(source, permissions, () -> {})) {
+    Copy source = match.copy();
+    try (CopyReader reader = store.openCopy(source, source.permissions(), () -> {})) {
       if (reader == null) {
         return null;
       }
       Download download =
-          match.isEqual()
-              ? stageContent(reader, revision)
-              : stageContent(
-                  reader,
-                  revision,
-                  source.version(),
-                  source.size(),
-                  source.modifiedMillis(),
-                  match.version().span().ending());
+          stageContent(
+              reader,
+              match.revision(),
+              source.version(),
+              source.size(),
+              source.modifiedMillis(),
+              match.isEqual() ? null : match.version().span().ending());
       if (!download.copy().sha256().equals(source.sha256())) {
         download.file().close();
         return null;
       }
       return download;
     }
-  }
-
-  private Download stageContent(ChunkReader reader, Revision revision) {
-    return stageContent(
-        reader,
-        revision,
-        revision.contentVersion(),
-        revision.body().size(),
-        revision.body().modifiedMillis(),
-        null);
   }
 
   private Download stageContent(

@@ -3,6 +3,7 @@ package hometree.backup;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
+import hometree.scan.record.RecordedPermissions;
 import hometree.tree.copies.Fingerprint;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -33,9 +34,13 @@ record Predecessors(BackupContext context, CatalogIndex index, String backupId) 
   /**
    * The {@code version} whose bytes the file of {@code revision} can take.
    *
-   * @param isEqual whether they are its content, and not just its last good version
+   * @param copy those bytes, as the file's content or else as its last good version
    */
-  record Match(Revision revision, Version version, boolean isEqual) {}
+  record Match(Revision revision, Version version, Copy copy) {
+    boolean isEqual() {
+      return copy.version().equals(revision.contentVersion());
+    }
+  }
 
   /** Returns the intact copies of {@code history} whose content the source no longer has. */
   static Stream<Version> streamVersions(FileHistory history) {
@@ -49,11 +54,20 @@ record Predecessors(BackupContext context, CatalogIndex index, String backupId) 
                 .map(span -> new Version(history, span, copy)));
   }
 
+  /** As {@link FileHistory#findBestCopy}, but a duplicate that is not yet made counts. */
+  @Nullable Copy findBestCopy(FileHistory history, Span span) {
+    Match match = span.isOpen() ? findMatch(history) : null;
+    return match != null ? match.copy : history.findBestCopy(span);
+  }
+
   /**
    * Returns a version with the digest of the listed file of {@code history}. If there is none and
    * the file has no copy at all, returns the latest with its path, or its name, size and mtime.
    */
   @Nullable Match findMatch(FileHistory history) {
+    if (!history.needsCopy()) {
+      return null;
+    }
     ReplicaSnapshot snapshot = context.replica().getSnapshot();
     Revision revision = snapshot.findWinner(RecordKey.ofEntity(history.file()));
     Span span = history.streamOpenSpans().findFirst().orElse(null);
@@ -62,7 +76,7 @@ record Predecessors(BackupContext context, CatalogIndex index, String backupId) 
     }
     List<Version> equals = findEqualVersions(snapshot, history, span);
     if (!equals.isEmpty() || history.findNewestIntactCopy() != null) {
-      return equals.isEmpty() ? null : new Match(revision, equals.getFirst(), true);
+      return equals.isEmpty() ? null : createMatch(revision, equals.getFirst(), true);
     }
     SpanVisibility visibility =
         new SpanVisibility(context, backupId, context.replica().getDeviceId());
@@ -73,7 +87,7 @@ record Predecessors(BackupContext context, CatalogIndex index, String backupId) 
                 .flatMap(each -> index.findVersions(toPathKey(each)).stream()))
         .filter(each -> visibility.isShared(each.history, each.span))
         .findFirst()
-        .map(version -> new Match(revision, version, false))
+        .map(version -> createMatch(revision, version, false))
         .orElse(null);
   }
 
@@ -103,6 +117,25 @@ record Predecessors(BackupContext context, CatalogIndex index, String backupId) 
         .map(version -> version.history.file())
         .filter(file -> !file.equals(history.file()))
         .forEach(files::addId);
+  }
+
+  private Match createMatch(Revision revision, Version version, boolean isEqual) {
+    Copy copy = version.copy;
+    long modifiedMillis = isEqual ? revision.body().modifiedMillis() : copy.modifiedMillis();
+    int permissions =
+        RecordedPermissions.findPermissions(
+            context.replica().getSnapshot(),
+            version.history.file(),
+            copy.version(),
+            copy.permissions());
+    // Only a file that kept its mtime is likely to have kept its permissions.
+    return new Match(
+        revision,
+        version,
+        copy.withAttributes(
+            isEqual ? revision.contentVersion() : copy.version(),
+            modifiedMillis,
+            modifiedMillis == copy.modifiedMillis() ? permissions : permissions & 0700));
   }
 
   private List<Version> findEqualVersions(

@@ -76,6 +76,7 @@ class BackupExpiryTest extends BackupFixture {
             restoreFiles(nas, "/Texts", null)
                 .equals(Map.of("thesis.txt", "outdated the good draft")));
     assertThat(getBackup(nas).path("missing_count").asInt()).isOne();
+    waitUntil("it is duplicated", () -> getBackup(nas).path("version_count").asInt() == 2);
 
     Files.move(drawer, drive);
     waitForCopies();
