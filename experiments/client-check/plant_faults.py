@@ -35,7 +35,7 @@ FAULTS = {
         f"{WEB}/offline/outbox.js", '  "already_exists",', '  "already_exists", "unreachable",',
         "phone", "disconnect_phone,kill_member", "check_survival"),
     "deliver-newest-edit-first": Fault(
-        f"{WEB}/offline/outbox.js", "lackedEdits.entries()", "lackedEdits.reverse().entries()",
+        f"{WEB}/offline/outbox.js", "queued of lackedEdits", "queued of lackedEdits.reverse()",
         "phone", "disconnect_phone", "check_prefixes"),
     "list-without-pending-edits": Fault(
         f"{WEB}/offline/local-view.js", "selectLaterEdits(await readEdits(), manifest)", "[]",
