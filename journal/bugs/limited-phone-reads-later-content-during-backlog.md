@@ -11,3 +11,4 @@
 **Cost.** While the member has a backlog from the owner, a limited phone gets `replica_behind` for a file that has changed meanwhile.
 
 **Test.** `cases/access/limited_phone_reads_later_content_during_backlog.py`.
+`RemoteScopedReadTest` required the read ahead of the record; it now requires the refusal, and the new bytes once the record has arrived.

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A limited client's reads through a device whose replica is behind the file's owner. */
 class RemoteScopedReadTest extends PairedClientFixture {
   @Test
-  void onlyAnInheritedGrantNeedsTheRecordOfANewVersion(@TempDir Path home) throws Exception {
+  void newVersionIsServedOnlyOnceItsRecordHasArrived(@TempDir Path home) throws Exception {
     Path story = disk.resolve("family/kids/story.txt");
     Path copy = Files.copy(story, disk.resolve("secret.txt"), StandardCopyOption.COPY_ATTRIBUTES);
     owner.send("POST", "/v1/volumes/rescan", "").requireJson();
@@ -54,6 +54,7 @@ class RemoteScopedReadTest extends PairedClientFixture {
       try (HttpClient http = laptop.createTlsClient()) {
         TestClient tablet = new TestClient(http, url, Map.of()).withToken(token);
         String target = "/v1/content?id=" + copyId;
+        String songTarget = "/v1/content?path=/secret-gifts/song.mp3";
         waitUntil("the unchanged copy is readable", () -> tablet.get(target).getStatus() == 200);
 
         Semaphore applyPermit = new Semaphore(0);
@@ -63,13 +64,13 @@ class RemoteScopedReadTest extends PairedClientFixture {
           Files.writeString(copy, "salary");
           Files.writeString(disk.resolve("music/song.mp3"), "remix");
           owner.send("POST", "/v1/volumes/rescan", "").requireJson();
-          assertThat(tablet.get("/v1/content?path=/secret-gifts/song.mp3").getText())
-              .isEqualTo("remix");
+          tablet.get(songTarget).assertProblem(503, "replica_behind");
           tablet.get(target).assertProblem(503, "replica_behind");
         } finally {
           applyPermit.release();
         }
         waitUntil("the rewritten copy is refused", () -> tablet.get(target).getStatus() == 404);
+        assertThat(tablet.get(songTarget).getText()).isEqualTo("remix");
       }
     }
   }
