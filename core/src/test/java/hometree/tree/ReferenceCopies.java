@@ -71,10 +71,7 @@ final class ReferenceCopies {
   }
 
   long countDevices(Id file) {
-    return listCountedCopies(file).stream()
-        .map(id -> getVolume(id).portable() ? getVolumeId(id) : getVolume(id).host())
-        .distinct()
-        .count();
+    return listCountedCopies(file).stream().map(this::getDevice).distinct().count();
   }
 
   List<Id> selectPreferredFiles(List<Id> files) {
@@ -118,14 +115,30 @@ final class ReferenceCopies {
     return getGroup(file).stream().map(id -> getBody(id).parent()).toList();
   }
 
+  /** Only equal digests make a group, or all files being names of one inode. */
   private void addGroups(List<Id> equalSamples) {
     Map<String, List<Id>> byDigest =
         equalSamples.stream()
             .filter(id -> getFingerprint(id).length() > DIGEST_OFFSET)
             .collect(Collectors.groupingBy(id -> getFingerprint(id).substring(DIGEST_OFFSET)));
-    for (List<Id> group : byDigest.size() > 1 ? byDigest.values() : List.of(equalSamples)) {
+    Id first = equalSamples.getFirst();
+    boolean areHardLinks =
+        byDigest.size() <= 1 && equalSamples.stream().allMatch(id -> isHardLinkOf(id, first));
+    for (List<Id> group : areHardLinks ? List.of(equalSamples) : byDigest.values()) {
       group.forEach(id -> groups.put(id, group));
     }
+  }
+
+  private boolean isHardLinkOf(Id file, Id other) {
+    return isActive(file)
+        && !getInode(file).equals("000000")
+        && getInode(file).equals(getInode(other))
+        && getDevice(file).equals(getDevice(other))
+        && getBody(file).modifiedMillis() == getBody(other).modifiedMillis();
+  }
+
+  private Object getDevice(Id file) {
+    return getVolume(file).portable() ? getVolumeId(file) : getVolume(file).host();
   }
 
   private String getInode(Id file) {

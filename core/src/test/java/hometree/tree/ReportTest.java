@@ -34,6 +34,7 @@ class ReportTest extends TreeFixture {
   private static final DeviceId LAPTOP = new DeviceId(2, 2);
 
   private static final Fingerprint SAMPLES = Fingerprint.ofSamples(computeDigest("samples"));
+  private static final Fingerprint HASHED = SAMPLES.withDigest(computeDigest("content"));
 
   private final Id home = create(BodyCodec.encodeVolume(new Volume("home", LAPTOP, false)));
   private final Id drive = create(BodyCodec.encodeVolume(new Volume("drive", NAS, true)));
@@ -45,9 +46,9 @@ class ReportTest extends TreeFixture {
   ReportTest() {
     addMember(LAPTOP, "laptop");
     create(createFileBody(old, "a.jpg", 7));
-    List.of(photoOnNas, photoOnLaptop, photoOnDrive).forEach(file -> putFingerprint(file, SAMPLES));
-    putFingerprint(create(createFileBody(volume, "b.pdf", 30)), SAMPLES);
-    putFingerprint(create(createFileBody(old, "b.pdf", 30)), SAMPLES);
+    List.of(photoOnNas, photoOnLaptop, photoOnDrive).forEach(file -> putFingerprint(file, HASHED));
+    putFingerprint(create(createFileBody(volume, "b.pdf", 30)), HASHED);
+    putFingerprint(create(createFileBody(old, "b.pdf", 30)), HASHED);
     create(createFileBody(volume, "empty", 0));
     create(createFileBody(home, "empty", 0));
     create(createBody(RecordType.SYMLINK, old, "link"));
@@ -91,7 +92,7 @@ class ReportTest extends TreeFixture {
     assertThat(all.redundantBytes()).isEqualTo(230);
     assertThat(all.groups())
         .extracting(Copies::size, Copies::fileCount, Copies::deviceCount, Copies::isConfirmed)
-        .containsExactly(tuple(100L, 3, 3, false), tuple(30L, 2, 1, false));
+        .containsExactly(tuple(100L, 3, 3, true), tuple(30L, 2, 1, true));
     assertThat(Duplicates.findGroups(tree.getView(), null, 1).groupCount()).isEqualTo(2);
     assertThat(Duplicates.findGroups(tree.getView(), Rule.parse("path:/old/"), 10).groups())
         .singleElement()
@@ -103,30 +104,78 @@ class ReportTest extends TreeFixture {
 
   @Test
   void usesOnlyDigestsOfTheCurrentContentVersion() {
+    removeDigestsOfPhotos();
     putDigest(photoOnNas, 1);
     putDigest(photoOnLaptop, 1);
-    assertCopiesOfNasPhoto(3, false);
+    assertCopiesOfNasPhoto(2, true);
+    assertThat(countUncomparedWithNasPhoto()).isEqualTo(1);
+
     putDigest(photoOnDrive, 2);
     assertCopiesOfNasPhoto(2, true);
+    assertThat(countUncomparedWithNasPhoto()).isZero();
     assertThat(searchAbsolutePaths("copies:1 size:100")).containsExactly("/Devices/drive/a.jpg");
+
+    putDigest(photoOnDrive, 1);
+    assertCopiesOfNasPhoto(3, true);
     Id version = put(RecordKey.ofEntity(photoOnDrive), createFileBody(drive, "a.jpg", 100));
     assertCopiesOfNasPhoto(2, true);
     put(new RecordKey(photoOnDrive, Fields.FINGERPRINT), SAMPLES.encodeBody(version));
-    assertCopiesOfNasPhoto(3, false);
+    assertCopiesOfNasPhoto(2, true);
+  }
+
+  @Test
+  void equalSamplesAddNoCopyAndHideNoFile() {
+    removeDigestsOfPhotos();
+    assertCopiesOfNasPhoto(1, false);
+    assertThat(searchAbsolutePaths("copies:1 size:100")).hasSize(3);
+    assertThat(Duplicates.findGroups(tree.getView(), null, 10).redundantBytes()).isEqualTo(30);
+    assertThat(countUncomparedWithNasPhoto()).isEqualTo(2);
+    assertThat(UncomparedFiles.countCandidates(tree.getView())).isEqualTo(3);
+  }
+
+  @Test
+  void mountWithoutADigestIsMeasuredOnce() {
+    putFingerprint(photoOnLaptop, SAMPLES.withStorage(0, true));
+    assertThat(DiskUsage.measurePath(tree.getView(), "/Devices", 1).total().byteCount())
+        .isEqualTo(267);
+    assertCopiesOfNasPhoto(2, true);
   }
 
   @Test
   void trustsNoSamplesOnceDigestsDisagree() {
+    removeDigestsOfPhotos();
     putDigest(photoOnLaptop, 1);
     putDigest(photoOnDrive, 2);
     putFingerprint(create(createFileBody(old, "c.jpg", 100)), SAMPLES);
     assertCopiesOfNasPhoto(1, false);
   }
 
+  @ParameterizedTest
+  @CsvSource({"renamed.jpg, 0, false", "a.jpg, 60000, false", "renamed.jpg, 0, true"})
+  void countsNoNetworkMountWhileEitherRecordLags(String name, long shiftMillis, boolean isMount) {
+    put(new RecordKey(drive, Fields.RETIRED), Body.ofText(""));
+    putFingerprint(photoOnLaptop, HASHED.withStorage(0, true));
+    Id changed = isMount ? photoOnLaptop : photoOnNas;
+    Body body = createFileBody(isMount ? home : volume, name, 100);
+    put(
+        RecordKey.ofEntity(changed),
+        new Body(
+            RecordType.FILE,
+            false,
+            body.parent(),
+            body.data(),
+            100,
+            body.modifiedMillis() + shiftMillis,
+            Body.NO_DATE,
+            changed));
+    assertThat(searchAbsolutePaths("copies:1 size:100 show:copies")).hasSize(2);
+    assertThat(searchAbsolutePaths("size:100")).hasSize(1);
+  }
+
   @Test
   void countsHardLinksAndSnapshotsOnce() {
     for (Id parent : List.of(volume, old, old, home)) {
-      putFingerprint(create(createFileBody(parent, "c.mov", 1000)), SAMPLES.withStorage(7, false));
+      putFingerprint(create(createFileBody(parent, "c.mov", 1000)), HASHED.withStorage(7, false));
     }
     assertThat(searchAbsolutePaths("copies:>1 size:1000")).isEmpty();
     assertThat(Duplicates.findGroups(tree.getView(), null, 10).redundantBytes()).isEqualTo(230);
@@ -140,8 +189,8 @@ class ReportTest extends TreeFixture {
 
   @Test
   void countsADiskUnderTwoDriversOnce() {
-    putFingerprint(photoOnNas, SAMPLES.withStorage(1, false));
-    putFingerprint(photoOnLaptop, SAMPLES.withStorage(2, false));
+    putFingerprint(photoOnNas, HASHED.withStorage(1, false));
+    putFingerprint(photoOnLaptop, HASHED.withStorage(2, false));
     put(new RecordKey(home, Fields.ORIGIN), Body.ofText(volume.toString()));
     assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(3);
 
@@ -153,8 +202,8 @@ class ReportTest extends TreeFixture {
 
   @Test
   void equalInexactInodesAreSeparateOnlyOnTwoWholeDisks() {
-    putFingerprint(photoOnNas, SAMPLES.withStorage(1, false));
-    putFingerprint(photoOnLaptop, SAMPLES.withStorage(1, false));
+    putFingerprint(photoOnNas, HASHED.withStorage(1, false));
+    putFingerprint(photoOnLaptop, HASHED.withStorage(1, false));
     put(new RecordKey(home, Fields.INODE_EVIDENCE), Body.ofText("INEXACT_WHOLE_DISK"));
     put(new RecordKey(volume, Fields.INODE_EVIDENCE), Body.ofText("INEXACT"));
     assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(2);
@@ -168,7 +217,7 @@ class ReportTest extends TreeFixture {
   void equalInexactInodesAreSeparateOnDisksWithDifferentSerials(
       String nasSerial, String laptopSerial, String driveSerial, int copyCount) {
     for (Id photo : List.of(photoOnNas, photoOnLaptop, photoOnDrive)) {
-      putFingerprint(photo, SAMPLES.withStorage(1, false));
+      putFingerprint(photo, HASHED.withStorage(1, false));
     }
     Map.of(volume, nasSerial, home, laptopSerial, drive, driveSerial)
         .forEach((id, serial) -> {
@@ -187,7 +236,7 @@ class ReportTest extends TreeFixture {
     }
     Map<Id, Long> birthTimes =
         Map.of(photoOnNas, nasTime, photoOnLaptop, laptopTime, photoOnDrive, driveTime);
-    birthTimes.keySet().forEach(photo -> putFingerprint(photo, SAMPLES.withStorage(1, false)));
+    birthTimes.keySet().forEach(photo -> putFingerprint(photo, HASHED.withStorage(1, false)));
     assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(1);
 
     birthTimes.forEach((photo, time) ->
@@ -198,22 +247,22 @@ class ReportTest extends TreeFixture {
 
   @Test
   void countsNoNetworkMountOfAMembersDisk() {
-    putFingerprint(photoOnNas, SAMPLES.withStorage(1, true));
+    putFingerprint(photoOnNas, HASHED.withStorage(1, true));
     assertThat(locatePath("/Devices/drive/a.jpg").files())
         .extracting(Entry::device)
         .containsExactly("drive", "laptop");
-    putFingerprint(create(createFileBody(old, "other.jpg", 100)), SAMPLES.withStorage(2, true));
+    putFingerprint(create(createFileBody(old, "other.jpg", 100)), HASHED.withStorage(2, true));
     assertThat(locatePath("/Devices/drive/a.jpg").deviceCount()).isEqualTo(3);
   }
 
   @Test
   void duplicatesListsTheNetworkMountAsSharedWhicheverMemberItIs() {
     for (Id mountedFile : List.of(photoOnNas, photoOnLaptop, photoOnDrive)) {
-      putFingerprint(mountedFile, SAMPLES.withStorage(0, true));
+      putFingerprint(mountedFile, HASHED.withStorage(0, true));
       assertThat(Duplicates.findGroups(tree.getView(), null, 1).groups().getFirst().sharedFiles())
           .extracting(Entry::recordId)
           .containsExactly(mountedFile);
-      putFingerprint(mountedFile, SAMPLES);
+      putFingerprint(mountedFile, HASHED);
     }
   }
 
@@ -234,7 +283,7 @@ class ReportTest extends TreeFixture {
     assertThat(searchAbsolutePaths("copies:>=3 show:copies")).hasSize(3);
     put(new RecordKey(drive, Fields.RETIRED), Body.ofText(""));
     assertThat(searchAbsolutePaths("copies:>=3")).isEmpty();
-    assertCopiesOfNasPhoto(2, false);
+    assertCopiesOfNasPhoto(2, true);
   }
 
   @Test
@@ -268,7 +317,7 @@ class ReportTest extends TreeFixture {
             create(createFileBody(old, "d.jpg", 100)));
     assertUncomparedCount(2);
 
-    links.forEach(link -> putFingerprint(link, SAMPLES.withStorage(7, false)));
+    links.forEach(link -> putFingerprint(link, HASHED.withStorage(7, false)));
     assertUncomparedCount(0);
   }
 
@@ -297,12 +346,21 @@ class ReportTest extends TreeFixture {
     String digest = replica.getSnapshot().getDigest();
     put(
         new RecordKey(photoOnDrive, Fields.FINGERPRINT),
-        SAMPLES.encodeBody(photoOnDrive).asDeleted());
+        HASHED.encodeBody(photoOnDrive).asDeleted());
     assertThat(replica.getSnapshot().getDigest()).isNotEqualTo(digest);
-    putFingerprint(photoOnDrive, SAMPLES.withStorage(1, false));
+    putFingerprint(photoOnDrive, HASHED.withStorage(1, false));
     assertThat(replica.getSnapshot().getDigest()).isNotEqualTo(digest);
-    putFingerprint(photoOnDrive, SAMPLES);
+    putFingerprint(photoOnDrive, HASHED);
     assertThat(replica.getSnapshot().getDigest()).isEqualTo(digest);
+  }
+
+  private void removeDigestsOfPhotos() {
+    List.of(photoOnNas, photoOnLaptop, photoOnDrive).forEach(file -> putFingerprint(file, SAMPLES));
+  }
+
+  private int countUncomparedWithNasPhoto() {
+    TreeView view = tree.getView();
+    return UncomparedFiles.findFiles(view, view.resolve(MEDIA + "/a.jpg"), null).fileCount();
   }
 
   private void assertUncomparedCount(int fileCount) {

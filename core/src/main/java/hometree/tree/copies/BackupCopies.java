@@ -9,10 +9,13 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.model.Volume;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -43,6 +46,21 @@ public final class BackupCopies {
   /** Returns whether a volume of an active device holds any content version of {@code fileRow}. */
   public static boolean hasAnyVersion(ReplicaSnapshot snapshot, int fileRow) {
     return !findVolumes(snapshot, fileRow, _ -> true).isEmpty();
+  }
+
+  /** Returns the revisions that record a backup of {@code file} on {@code managedVolume}. */
+  public static List<Revision> listRecords(ReplicaSnapshot snapshot, Id file, Id managedVolume) {
+    RecordTable table = snapshot.getTable();
+    List<Revision> records = new ArrayList<>();
+    snapshot.forEachProperty(
+        table.findRecord(file),
+        row -> {
+          if (snapshot.isLive(row) && isCopyField(table.getField(table.getRecord(row)))) {
+            records.add(table.readWinner(row));
+          }
+        });
+    records.removeIf(record -> !record.body().parent().equals(managedVolume));
+    return records;
   }
 
   /** As {@link #findCurrentVolumes}, for {@code fileRow} and its copies. */

@@ -2,7 +2,9 @@ package hometree.tree.copies;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Fields;
 import hometree.tree.order.RowSelection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -17,9 +19,9 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * The groups of compared copies in one snapshot. Immutable. A row is that of a live file.
  *
- * <p>Files are in one group if their sizes and the sample hashes of their current content are
- * equal. If two digests among them disagree, only equal digests form a group. A member <i>adds a
- * copy</i> unless its device is retired or another member stands for its storage.
+ * <p>Files are in one group if the sizes and the digests of their current content are equal, or if
+ * they are hard links. A member <i>adds a copy</i> unless its device is retired or another member
+ * stands for its storage. Files with equal samples can share storage without being in one group.
  */
 public final class CopyGroups {
 
@@ -36,7 +38,15 @@ public final class CopyGroups {
 
   private final Executor executor;
 
-  CopyGroups(GroupingContext context, RowMap links, RowMap storageRows, Executor executor) {
+  private final CopyIndex copyIndex;
+
+  CopyGroups(
+      GroupingContext context,
+      RowMap links,
+      RowMap storageRows,
+      Executor executor,
+      CopyIndex copyIndex) {
+    this.copyIndex = copyIndex;
     this.executor = executor;
     this.context = context;
     this.links = links;
@@ -187,12 +197,42 @@ public final class CopyGroups {
         && fingerprint.isConfirmedBy(Fingerprint.findCurrent(getSnapshot(), otherRow));
   }
 
+  /** Returns up to {@code limit} files that only a missing digest keeps out of this row's group. */
+  public int[] listLikelyCopies(int row, int limit) {
+    ReplicaSnapshot snapshot = getSnapshot();
+    RecordTable table = snapshot.getTable();
+    return copyIndex
+        .listChainRows(snapshot.findPropertyRow(table.getRecord(row), Fields.FINGERPRINT), snapshot)
+        .map(propertyRow -> snapshot.findRow(table.getParentRecord(propertyRow)))
+        .filter(other -> other != NONE && snapshot.isLive(other) && isLikelyCopy(row, other))
+        .limit(limit)
+        .toArray();
+  }
+
+  /** Returns whether two files have equal sizes and samples, and one of them awaits its digest. */
+  public boolean isLikelyCopy(int row, int otherRow) {
+    RecordTable table = getSnapshot().getTable();
+    if (row == otherRow
+        || !(needsDigest(row) || needsDigest(otherRow))
+        || table.getSize(row) != table.getSize(otherRow)) {
+      return false;
+    }
+    Fingerprint fingerprint = Fingerprint.findCurrent(getSnapshot(), row);
+    Fingerprint other = Fingerprint.findCurrent(getSnapshot(), otherRow);
+    return fingerprint != null && other != null && fingerprint.sampleHash() == other.sampleHash();
+  }
+
+  /** Returns whether {@link #forEachUnconfirmedRow} visits {@code row}. */
+  public boolean needsDigest(int row) {
+    return (links.getValue(row) & GroupLinks.NEEDS_DIGEST) != 0;
+  }
+
   /** Visits the first member of each group. */
   public void forEachGroup(IntConsumer action) {
     forEachFlaggedRow(GroupLinks.IS_FIRST, action);
   }
 
-  /** Visits the members whose digest is missing and would confirm or refute their group. */
+  /** Visits the files that lack a digest and have the samples of another file. */
   public void forEachUnconfirmedRow(IntConsumer action) {
     forEachFlaggedRow(GroupLinks.NEEDS_DIGEST, action);
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -28,6 +29,9 @@ import org.roaringbitmap.RoaringBitmap;
 public final class CopyIndex {
   /** A chain costs dozens of cache misses, so even one batch of changes is worth sharing. */
   private static final int CHAINS_PER_BLOCK = 256;
+
+  /** A chain can have as many nodes as the tree has files. */
+  private static final int MAX_LISTED_NODES = 1024;
 
   private final RecordTable table;
   private final Executor executor;
@@ -87,6 +91,25 @@ public final class CopyIndex {
     }
   }
 
+  /** Returns the newest rows of {@code snapshot} in the chain of {@code fingerprintRow}. */
+  IntStream listChainRows(int fingerprintRow, ReplicaSnapshot snapshot) {
+    lock.lock();
+    try {
+      IntStream.Builder rows = IntStream.builder();
+      int node = chains.findHead(fingerprintRow);
+      for (int count = 0; node != NONE && count < MAX_LISTED_NODES; count++) {
+        int row = chains.getRow(node);
+        if (row < snapshot.getRowCount() && snapshot.isLive(row)) {
+          rows.add(row);
+        }
+        node = chains.getPreviousNode(node);
+      }
+      return rows.build();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private @Nullable GroupBaseline takeBaseline(
       @Nullable CopyGroups known, GroupingContext context) {
     DerivedState state = restored;
@@ -103,7 +126,8 @@ public final class CopyIndex {
         (known == null ? new RowMap(table) : known.links()).createEditor(isNewest);
     RowMap.Editor storageRows =
         (known == null ? new RowMap(table) : known.storageRows()).createEditor(isNewest);
-    Supplier<GroupWriter> createWriter = () -> new GroupWriter(table, links, storageRows);
+    Supplier<GroupWriter> createWriter =
+        () -> new GroupWriter(context.snapshot, links, storageRows);
     int[] heads =
         known == null || chains.isEmpty()
             ? new int[0]
@@ -112,7 +136,7 @@ public final class CopyIndex {
         known != null && known.hasSameHolders() ? heads : chains.listHeads(),
         context,
         createWriter);
-    return new CopyGroups(context, links.buildMap(), storageRows.buildMap(), executor);
+    return new CopyGroups(context, links.buildMap(), storageRows.buildMap(), executor, this);
   }
 
   /** Ungroups the files that differ in {@code other}, and returns their chains' heads. */

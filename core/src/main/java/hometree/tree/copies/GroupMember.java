@@ -13,6 +13,14 @@ record GroupMember(
     GroupingContext.Holder holder,
     int annotationRank,
     long birthTime) {
+  /** A snapshot has the inode too, but another holder or mtime once the file has changed. */
+  boolean isHardLinkOf(GroupMember other) {
+    return fingerprint.inodeHash() != Fingerprint.UNKNOWN_INODE
+        && fingerprint.inodeHash() == other.fingerprint.inodeHash()
+        && holder.equals(other.holder)
+        && modifiedMillis == other.modifiedMillis;
+  }
+
   /** Returns whether an equal inode hash of {@code other} is a coincidence. */
   boolean isSeparateFrom(GroupMember other) {
     GroupingContext.Lineage lineage = holder.lineage();

@@ -3,31 +3,44 @@ package hometree.tree.copies;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.codec.ByteWriter;
-import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.Revision;
 import hometree.model.Sha256;
 import hometree.tree.column.Names;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Encodes groups of one snapshot into the maps of {@link CopyGroups}. Not thread-safe. */
 final class GroupWriter {
   private static final int NETWORK_PASS = 3;
 
+  // Keys of exported files in place of a name, which has no slash.
+  private static final String ANY_FILE = "/any";
+  private static final String RENAMED_FILE = "/renamed";
+
   /** The indexes of a group's members by the origin of their volume. */
   private record OriginIndexes(
       Map<String, Integer> first, Map<String, Integer> firstWithoutInode) {}
 
-  private final RecordTable table;
+  private final ReplicaSnapshot snapshot;
   private final RowMap.Editor.Buffer links;
   private final RowMap.Editor.Buffer storageRows;
 
-  GroupWriter(RecordTable table, RowMap.Editor links, RowMap.Editor storageRows) {
-    this.table = table;
+  GroupWriter(ReplicaSnapshot snapshot, RowMap.Editor links, RowMap.Editor storageRows) {
+    this.snapshot = snapshot;
     this.links = links.createBuffer();
     this.storageRows = storageRows.createBuffer();
   }
@@ -41,7 +54,8 @@ final class GroupWriter {
   }
 
   /**
-   * Writes {@code members}, which are in the order of preference, as one group.
+   * Writes {@code members}, which have equal samples and no two different digests, in the order of
+   * preference. Those with a digest form a group, and so do the names of one unchanged inode.
    *
    * @param isDisputed whether files with these samples have been found to differ
    */
@@ -53,38 +67,57 @@ final class GroupWriter {
     int[] storageIndexes = findStorageIndexes(members);
     int[] nameCounts = new int[members.size()];
     int[] rows = new int[members.size()];
-    List<Object> devices = new ArrayList<>();
-    int copyCount = 0;
-    boolean isWorthHashing = isDisputed;
-    for (int index = 0; index < members.size(); index++) {
-      nameCounts[storageIndexes[index]]++;
-      rows[index] = members.get(index).row();
-      GroupingContext.Holder holder = members.get(index).holder();
-      // A snapshot has the inode of a file that may since have changed outside the samples.
-      isWorthHashing |=
-          storageIndexes[index] != storageIndexes[0]
-              || !holder.equals(members.getFirst().holder())
-              || members.get(index).modifiedMillis() != members.getFirst().modifiedMillis();
-      if (storageIndexes[index] == index && holder.isActive()) {
-        copyCount++;
-        if (!devices.contains(holder.device())) {
-          devices.add(holder.device());
-        }
-      }
-    }
-    GroupMember previous = members.getLast();
+    BitSet groupedIndexes = new BitSet();
+    GroupMember first = members.getFirst();
+    boolean isOneFile = !isDisputed;
     for (int index = 0; index < members.size(); index++) {
       GroupMember member = members.get(index);
-      boolean needsDigest = isWorthHashing && !member.fingerprint().hasDigest();
-      links.setValue(
-          member.row(),
-          GroupLinks.encodeLink(previous.row(), copyCount, devices.size())
-              | (index == 0 ? GroupLinks.IS_FIRST : 0)
-              | (needsDigest ? GroupLinks.NEEDS_DIGEST : 0));
+      nameCounts[storageIndexes[index]]++;
+      rows[index] = member.row();
+      isOneFile &= storageIndexes[index] == storageIndexes[0] && member.isHardLinkOf(first);
+      groupedIndexes.set(index, member.fingerprint().hasDigest());
+    }
+    if (isOneFile) {
+      groupedIndexes.set(0, members.size());
+    }
+    for (int index = 0; index < members.size(); index++) {
       int storageIndex = storageIndexes[index];
-      storageRows.setValue(
-          member.row(), nameCounts[storageIndex] > 1 ? rows[storageIndex] + 1L : 0);
-      previous = member;
+      storageRows.setValue(rows[index], nameCounts[storageIndex] > 1 ? rows[storageIndex] + 1L : 0);
+      if (!groupedIndexes.get(index)) {
+        links.setValue(
+            rows[index],
+            GroupLinks.encodeLink(rows[index], 1, 1)
+                | GroupLinks.IS_FIRST
+                | GroupLinks.NEEDS_DIGEST);
+      }
+    }
+    writeRing(members, rows, storageIndexes, groupedIndexes.stream().toArray());
+  }
+
+  /** Links the members at {@code indexes}, and counts each storage and device among them once. */
+  private void writeRing(
+      List<GroupMember> members, int[] rows, int[] storageIndexes, int[] indexes) {
+    BitSet countedStorages = new BitSet();
+    Set<Object> devices = new HashSet<>();
+    for (int index : indexes) {
+      int storageIndex = storageIndexes[index];
+      if (!countedStorages.get(storageIndex) && members.get(index).holder().isActive()) {
+        countedStorages.set(storageIndex);
+        boolean isStoredElsewhere =
+            members.get(index).fingerprint().isOnNetworkMount()
+                || Arrays.binarySearch(indexes, storageIndex) >= 0;
+        devices.add(members.get(isStoredElsewhere ? storageIndex : index).holder().device());
+      }
+    }
+    int copyCount = countedStorages.cardinality();
+    for (int rank = 0; rank < indexes.length; rank++) {
+      int previousRow = rows[indexes[Math.floorMod(rank - 1, indexes.length)]];
+      links.setValue(
+          rows[indexes[rank]],
+          indexes.length == 1
+              ? 0
+              : GroupLinks.encodeLink(previousRow, copyCount, devices.size())
+                  | (rank == 0 ? GroupLinks.IS_FIRST : 0));
     }
   }
 
@@ -174,10 +207,7 @@ final class GroupWriter {
     int storageIndex =
         sameDiskIndex != index ? sameDiskIndex : indexesByKey.getOrDefault(inodeKey, index);
     if (hasNetworkMount) {
-      int exporter = indexesByKey.putIfAbsent(hashExportedFile(member), storageIndex);
-      if (exporter != NONE && storageIndex == index && fingerprint.isOnNetworkMount()) {
-        storageIndex = exporter;
-      }
+      storageIndex = registerExport(member, index, storageIndex, indexesByKey);
     }
     if (fingerprint.inodeHash() != Fingerprint.UNKNOWN_INODE) {
       indexesByKey.putIfAbsent(inodeKey, storageIndex);
@@ -186,14 +216,53 @@ final class GroupWriter {
   }
 
   /**
+   * Returns the storage of an earlier member that the one at {@code index} may show through a
+   * network mount, or {@code storageIndex}. Either record may lag behind the disk, so each retained
+   * mtime counts, and the names need not agree once either file has been renamed.
+   */
+  private int registerExport(GroupMember member, int index, int storageIndex, Long2IntMap exports) {
+    RecordState state = Objects.requireNonNull(snapshot.findState(RecordKey.ofEntity(member.id())));
+    List<Revision> revisions =
+        Stream.concat(Stream.of(state.winner()), state.history().stream()).toList();
+    byte[] nameBytes = state.winner().body().data();
+    boolean mayBeRenamed =
+        revisions.stream().noneMatch(revision -> revision.id().equals(member.id()))
+            || revisions.stream()
+                .anyMatch(revision -> !Arrays.equals(revision.body().data(), nameBytes));
+    String name = Names.foldText(Names.decodeName(nameBytes));
+    long[] times =
+        revisions.stream()
+            .filter(revision -> revision.body().size() == member.size())
+            .mapToLong(revision -> revision.body().modifiedMillis())
+            .distinct()
+            .toArray();
+    int result =
+        storageIndex == index && member.fingerprint().isOnNetworkMount()
+            ? hashExportedFiles(times, name, mayBeRenamed ? ANY_FILE : RENAMED_FILE)
+                .mapToInt(exports::get)
+                .filter(exporter -> exporter != NONE)
+                .findFirst()
+                .orElse(index)
+            : storageIndex;
+    hashExportedFiles(times, name, ANY_FILE, mayBeRenamed ? RENAMED_FILE : name)
+        .forEach(key -> exports.putIfAbsent(key, result));
+    return result;
+  }
+
+  private static LongStream hashExportedFiles(long[] times, String... names) {
+    return Stream.of(names)
+        .flatMapToLong(name -> LongStream.of(times).map(time -> hashExportedFile(name, time)));
+  }
+
+  /**
    * Hashes what a network file system passes on of a file, whatever it does to inode numbers. The
    * result is negative, unlike the hash of an inode.
    */
-  private long hashExportedFile(GroupMember member) {
+  private static long hashExportedFile(String name, long modifiedMillis) {
     ByteWriter file =
         new ByteWriter()
-            .writeString(Names.foldText(Names.decodeName(table.readData(member.row()))))
-            .writeLong(CopyCandidates.roundModifiedTime(member.modifiedMillis()));
+            .writeString(name)
+            .writeLong(CopyCandidates.roundModifiedTime(modifiedMillis));
     return ByteBuffer.wrap(Sha256.computeDigest(file.toByteArray())).getLong() | Long.MIN_VALUE;
   }
 }

@@ -9,6 +9,8 @@ import hometree.tree.Entry;
 import hometree.tree.EntryType;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyGroups;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -99,11 +101,19 @@ public record Copies(
       this.row = row;
       int[] members = groups.getMembers(row);
       IntPredicate isActive = groups::isOnActiveDevice;
+      // The row that stands for a storage is in another group while it lacks a digest.
+      Int2IntMap rowsByStorage = new Int2IntOpenHashMap();
+      for (int member : members) {
+        int storage = groups.findStorageRow(member);
+        if (storage != NONE && (member == storage || !rowsByStorage.containsKey(storage))) {
+          rowsByStorage.put(storage, member);
+        }
+      }
+      rowsByStorage.put(groups.findStorageRow(row), row);
       IntPredicate isShared =
           member -> {
             int storage = groups.findStorageRow(member);
-            return storage != NONE
-                && member != (storage == groups.findStorageRow(row) ? row : storage);
+            return storage != NONE && member != rowsByStorage.get(storage);
           };
       copyRows = Arrays.stream(members).filter(isActive.and(isShared.negate())).toArray();
       sharedRows = Arrays.stream(members).filter(isShared).toArray();
@@ -115,8 +125,7 @@ public record Copies(
           groups.getSnapshot().getTable().getSize(row),
           copyRows.length,
           Math.min(copyRows.length, groups.getDeviceCount(row)),
-          copyRows.length > 1
-              && Arrays.stream(copyRows).allMatch(each -> groups.areConfirmed(copyRows[0], each)),
+          copyRows.length > 1,
           takeEntries(entries, copyRows),
           takeEntries(entries, sharedRows),
           takeEntries(entries, retiredRows));

@@ -49,7 +49,10 @@ public record Duplicates(long groupCount, long redundantBytes, List<Copies> grou
     int[] rows =
         largest.toSortedList().stream()
             .mapToInt(RankedGroup::firstRow)
-            .map(row -> groups.findStorageRow(row) == NONE ? row : groups.findStorageRow(row))
+            .map(row -> {
+              int storage = groups.findStorageRow(row);
+              return storage == NONE || !groups.areConfirmed(row, storage) ? row : storage;
+            })
             .toArray();
     return new Duplicates(totals.getCount(), totals.getSum(), Copies.describeGroups(view, rows));
   }

@@ -257,6 +257,7 @@ final class FilterCompiler {
     };
   }
 
+  /** A hidden file hides its copies, so that the two values of the key are complements. */
   private RowFilter createHiddenFilter(boolean isExcluding) {
     AnnotationIndex annotations = resolver.getAnnotationIndex();
     if (isExcluding && untrusted.replacedFields().contains(Fields.HIDDEN)) {
@@ -266,7 +267,7 @@ final class FilterCompiler {
         !isExcluding && untrusted.fields().contains(Fields.HIDDEN)
             ? Bitmaps.EMPTY
             : annotations.getHiddenRecords();
-    RowFilter files = restrictToRecords(hidden, isExcluding, (_, candidates) -> candidates);
+    RowFilter files = restrictToRecords(hidden, true, (_, candidates) -> candidates);
     return annotations.getHiddenDirectories().isEmpty()
         ? files
         : RowFilter.ofAny(files, locations.createHiddenFilter(annotations.getHiddenDirectories()));

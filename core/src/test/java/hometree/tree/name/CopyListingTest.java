@@ -162,6 +162,16 @@ class CopyListingTest extends TreeFixture {
   }
 
   @Test
+  void copyOfAHiddenFileHasOneValueOfHidden() {
+    int fileCount = search("show:copies").size();
+    editor.applyEdits(List.of(createFieldEdit(original, Fields.HIDDEN, "true")));
+    assertThat(search("hidden:true,false show:copies")).hasSize(fileCount);
+    assertThat(search("hidden:true show:copies"))
+        .hasSizeGreaterThan(1)
+        .hasSize(fileCount - search("hidden:false show:copies").size());
+  }
+
+  @Test
   void keepsThePhotoWhoseBackupDirectoryIsHidden() {
     Id directory = create(createBody(RecordType.DIRECTORY, drive, "old"));
     createComparedFile(directory, "a.jpg", "beach");
