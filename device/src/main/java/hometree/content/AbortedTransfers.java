@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -133,8 +134,20 @@ public final class AbortedTransfers {
       return !isFinished && position > startPosition && position <= endPosition;
     }
 
+    /** A client can lose any part of a download that was sent whole, as when its disk is full. */
+    private boolean hasSentBytesBefore(long position) {
+      return isDownload && position > 0 && position >= startPosition && position <= endPosition;
+    }
+
     private boolean isDownloadResumedAt(Source otherSource, long position) {
-      return isDownload && source.equals(otherSource) && canResumeAt(position);
+      return source.equals(otherSource) && hasSentBytesBefore(position);
+    }
+
+    private boolean mayBeResumedBy(Request request) {
+      return canResumeAt(request.startPosition())
+          || (!isSuperseded
+              && request.endPosition() == request.revision().body().size()
+              && hasSentBytesBefore(request.startPosition()));
     }
 
     private boolean hasSentFirstByte() {
@@ -146,7 +159,7 @@ public final class AbortedTransfers {
     }
 
     private boolean isExpired(long nowMillis) {
-      return (!isDownload || isSuperseded || isFinished) && !isRecent(nowMillis);
+      return (!isDownload || isSuperseded) && !isRecent(nowMillis);
     }
   }
 
@@ -189,14 +202,21 @@ public final class AbortedTransfers {
     return transfer;
   }
 
-  /** Records that {@code transfer} was sent whole, and forgets the downloads that it completed. */
+  /** Records that {@code transfer} was sent whole, and so the downloads that it completed. */
   public synchronized void finishTransfer(Transfer transfer, boolean isAtEndOfFile) {
-    transfer.isRunning = false;
-    transfer.isFinished = true;
-    saveTransfer(transfer, transfer.endPosition);
-    if (isAtEndOfFile) {
-      removeTransfers(each ->
-          !each.isRunning && each.isDownloadResumedAt(transfer.source, transfer.startPosition));
+    List<Transfer> finished =
+        transfers.stream()
+            .filter(each ->
+                isAtEndOfFile
+                    && !each.isRunning
+                    && !each.isFinished
+                    && each.isDownloadResumedAt(transfer.source, transfer.startPosition))
+            .collect(Collectors.toCollection(ArrayList::new));
+    finished.add(transfer);
+    for (Transfer each : finished) {
+      each.isRunning = false;
+      each.isFinished = true;
+      saveTransfer(each, each.endPosition);
     }
   }
 
@@ -208,8 +228,9 @@ public final class AbortedTransfers {
 
   /**
    * Returns false if the client may combine the response with bytes of another version. A range
-   * inside an unfinished response is refused each time. Any other is refused once, because it can
-   * be either the next part of a download or an unrelated read.
+   * inside an unfinished response is refused each time, and so is the rest of the file from inside
+   * a download. Any other is refused once, because it can be either the next part of a download or
+   * an unrelated read.
    */
   public synchronized boolean tryAdmitRequest(Request request) {
     long nowMillis = wallClockMillis.getAsLong();
@@ -227,7 +248,7 @@ public final class AbortedTransfers {
             && (request.endPosition() == request.revision().body().size()
                 || unreported.stream().anyMatch(Transfer::hasSentFirstByte));
     if ((isRestart || unreported.isEmpty())
-        && outdated.stream().noneMatch(each -> each.canResumeAt(request.startPosition()))) {
+        && outdated.stream().noneMatch(each -> each.mayBeResumedBy(request))) {
       return true;
     }
     outdated.forEach(each -> each.isReported = true);

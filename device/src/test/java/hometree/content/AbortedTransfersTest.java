@@ -55,11 +55,14 @@ class AbortedTransfersTest extends ContentTestBase {
   }
 
   @Test
-  void finishedDownloadIsForgottenAfterTheRetention() {
+  void finishedDownloadIsForgottenOnceItIsRepeatedAndTheRetentionHasPassed() {
     transfers.abortTransfer(startTransfer(oldRevision, 0, false), 100);
     transfers.finishTransfer(startTransfer(oldRevision, 100, true), true);
     passRetention();
-
+    assertThat(isRefused(50)).isTrue();
+    assertThat(isRefused(100)).isTrue();
+    transfers.finishTransfer(startTransfer(newRevision, 0, true), true);
+    passRetention();
     assertThat(isRefused(50)).isFalse();
     assertThat(directory).isEmptyDirectory();
   }
@@ -87,8 +90,11 @@ class AbortedTransfersTest extends ContentTestBase {
   void downloadThatWasLostInTheSocketsBuffersIsNotResumed() {
     transfers.finishTransfer(startTransfer(oldRevision, 0, false), true);
     restartDevice();
-
     assertThat(isRefused(500)).isTrue();
+    assertThat(isRefused(500)).as("a repeated attempt").isTrue();
+    passRetention();
+    assertThat(isRefused(500)).as("after the retention").isTrue();
+    assertThat(isRefused(FILE_BYTES)).as("an attempt to append").isTrue();
   }
 
   @Test
@@ -131,13 +137,12 @@ class AbortedTransfersTest extends ContentTestBase {
     assertThat(isRefused(500)).isTrue();
   }
 
-  /** The device sees the same events if the client got every byte and now wants a range. */
+  /** A resumption asks for the rest of the file. */
   @Test
-  void rangeAfterTheRetentionOfAFinishedDownloadIsANewRead() {
+  void boundedRangeAfterTheRetentionOfAFinishedDownloadIsANewRead() {
     transfers.finishTransfer(startTransfer(oldRevision, 0, false), true);
     passRetention();
-
-    assertThat(isRefused(500)).isFalse();
+    assertThat(isRefused("curl", newRevision, 500, 600)).isFalse();
   }
 
   @Test
