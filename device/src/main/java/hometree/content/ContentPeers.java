@@ -31,8 +31,9 @@ public interface ContentPeers {
   List<String> describeRoutes(DeviceId device, Function<DeviceId, String> deviceNames);
 
   /**
-   * Returns how long ago {@code device} last sent anything, on any connection. The result is
-   * arbitrarily long if there is no evidence that a stream to it can be opened.
+   * Returns how long ago {@code device} last sent anything, on any connection. The result is that
+   * of {@link java.time.temporal.ChronoUnit#FOREVER} if there is no evidence that a stream to it
+   * can be opened.
    */
   Duration getSilence(DeviceId device);
 

@@ -6,6 +6,7 @@ import hometree.content.ReadDeadline;
 import hometree.model.DeviceId;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 
 /**
  * Ends a wait for {@code device}, by what the transport has received from it on any connection. One
@@ -24,8 +25,11 @@ public record IdleTimeout(
 
   static final Duration REPLY_ALLOWANCE = Duration.ofMillis(600);
 
+  /** The first byte of a stream takes up to four round trips; the others are slack. */
+  private static final int ROUND_TRIPS_PER_STREAM = 6;
+
   public boolean isExceeded() {
-    return hasLasted(peers.getSilence(device), maxSilence)
+    return (hasLasted(peers.getSilence(device), maxSilence) && !isFirstStreamAwaited())
         || hasLasted(peers.getReplyAge(device), maxSilence.plus(REPLY_ALLOWANCE))
         // Small replies pass a black hole, so only the read's own progress counts there.
         || deadline.isBlackHoleFinal(
@@ -48,6 +52,18 @@ public record IdleTimeout(
           "device %s has not answered for %d ms".formatted(device, maxSilence.toMillis()));
     }
     peers.sendPing(device);
+  }
+
+  /**
+   * Returns whether no stream has reached the device yet, but it answers pings so slowly that none
+   * could have. The age of the newest answered ping is at least one round trip.
+   */
+  private boolean isFirstStreamAwaited() {
+    Duration replyAge = peers.getReplyAge(device);
+    Duration elapsed = deadline.getElapsed();
+    return peers.getSilence(device).equals(ChronoUnit.FOREVER.getDuration())
+        && replyAge.compareTo(elapsed) < 0
+        && elapsed.compareTo(replyAge.multipliedBy(ROUND_TRIPS_PER_STREAM)) < 0;
   }
 
   private boolean hasLasted(Duration age, Duration limit) {
