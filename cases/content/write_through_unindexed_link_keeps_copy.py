@@ -1,4 +1,4 @@
-"""A write through a hard link that is in no volume ends a copy at the next verification or full scan.
+"""A write through a hard link that is in no volume ends a copy at the next `whereis` or full scan.
 
 Linux notifies a write only to the directory of the name that was used. See journal/copy-evidence.md.
 --control writes through the name in the volume.
@@ -29,5 +29,6 @@ def find_violation(*command: str) -> str | None:
 
 run_case(
     lambda: find_violation("whereis", "--verify", "/Devices/nas/disk/photos/beach.raw")
+    or find_violation("whereis", "/Devices/nas/disk/photos/beach.raw")
     or find_violation("volume", "rescan")
 )

@@ -7,7 +7,6 @@ version from its cache instead of `replica_behind`. With --control the laptop ha
 Cause: an owner may serve a revision that has not replicated yet (UnlistedRevisions), but SessionGate.issueToken covers
 only the replica's vector and the request's token, and not the revision in `Hometree-Revision`.
 """
-# Expected failure: with the token of a response that had the new version
 
 import contextlib
 import http.client
@@ -52,6 +51,10 @@ def find_violation():
 
         status, content, token = read_content(laptop)
         assert (status, content) == (200, b"the new version"), (status, content)
+        laptop.call_api("POST", "sync/pause")
+        status, content, token = read_content(laptop, token)
+        if (status, content) != (200, b"the new version"):
+            return f"expected the laptop to go on serving the session from its cache; got {status} and {content}"
         status, content, _ = read_content(desktop, token)
         if status == 200 and content == old_content:
             return "the desktop served the old version with the token of a response that had the new version"

@@ -1,11 +1,14 @@
-# A session read an older version on another device
+# A session read older content on another device
 
-**Found by** the independent test of the core.
+**Found by.** The check of clients' records against the promises.
 
-**Symptom.** A laptop that was receiving a backlog served the new version of a file from its owner. With the session token of that response, an offline desktop answered 200 with the older version from its cache.
+**Symptom.** A client read a new version through a laptop that did not list it yet. With that response's token, an offline desktop served the old version.
 
-**Cause.** An owner may serve a revision that has not replicated yet. `SessionGate.issueToken` covers only the vector of the replica and the token of the request, and not the served revision.
+**Cause.** The token covered only the replica's vector.
 
-**Fix:** open.
+**Fix.** A token also names the revisions that its issuer has served ahead of its replica. Other devices wait for them as for any change. The issuer does not, because it refuses older content by itself.
+Joining them into the vector would fail every request of the session on the issuer until its backlog had arrived. Exempting them there would be wrong, since a listing on another device can put the same ID into the vector.
 
-**Test.** `cases/sync/session_reads_older_content_on_other_device.py`.
+**Cost.** About 20 bytes in such a token. An earlier release ignores them.
+
+**Test.** `session_reads_older_content_on_other_device.py`.

@@ -15,6 +15,7 @@ import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
 import hometree.scan.record.RecordedPermissions;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,9 +74,28 @@ final class BackupHost implements BackupSource, AutoCloseable {
   }
 
   @Override
-  public @Nullable ChunkReader openCopy(ContentKey key, DeviceId reader) {
+  public @Nullable ChunkReader openCopyOn(Id managedVolume, ContentKey key, DeviceId reader) {
     Deadline deadline = Deadline.after(READ_OPENING_TIMEOUT);
-    for (BackupWorker worker : workersById.values()) {
+    List<BackupWorker> workers =
+        workersById.values().stream().filter(each -> each.volume.equals(managedVolume)).toList();
+    ChunkReader copy = openFirstCopy(workers, key, reader, deadline);
+    if (copy == null
+        && (workers.isEmpty()
+            || context.directories().apply(managedVolume) == null
+            || workers.stream().anyMatch(worker -> worker.awaitOpen(deadline) == null))) {
+      throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "its catalog is not open");
+    }
+    return copy;
+  }
+
+  @Override
+  public @Nullable ChunkReader openCopy(ContentKey key, DeviceId reader) {
+    return openFirstCopy(workersById.values(), key, reader, Deadline.after(READ_OPENING_TIMEOUT));
+  }
+
+  private @Nullable ChunkReader openFirstCopy(
+      Collection<BackupWorker> workers, ContentKey key, DeviceId reader, Deadline deadline) {
+    for (BackupWorker worker : workers) {
       OpenBackup backup = worker.awaitOpen(deadline);
       FileHistory history =
           backup == null ? null : backup.store.catalog.index.findHistory(key.file());

@@ -4,6 +4,7 @@ import hometree.content.cache.ContentKey;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import org.jspecify.annotations.Nullable;
 
 /** The backups on the managed volumes that are attached to this device. Thread-safe. */
@@ -23,6 +24,14 @@ public interface BackupSource {
 
   /** Opens an intact copy of {@code key} that {@code reader} may read, or else returns null. */
   @Nullable ChunkReader openCopy(ContentKey key, DeviceId reader);
+
+  /**
+   * As {@link #openCopy}, on {@code managedVolume}. Fails with {@code OWNER_UNREACHABLE} if a
+   * backup on it cannot be opened, so null means that the copy is damaged or absent.
+   */
+  default @Nullable ChunkReader openCopyOn(Id managedVolume, ContentKey key, DeviceId reader) {
+    throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "it is still starting");
+  }
 
   /** Answers what {@code reader} has passed to {@link BackupTransfers#sendQuery}. */
   byte[] answerQuery(byte[] query, DeviceId reader);

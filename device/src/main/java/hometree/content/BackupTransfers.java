@@ -74,7 +74,7 @@ public final class BackupTransfers {
   }
 
   /** Returns {@code key} as if it were listed on {@code managedVolume}, whose host is its owner. */
-  private ListedFile describeCopy(Id managedVolume, ContentKey key) {
+  ListedFile describeCopy(Id managedVolume, ContentKey key) {
     Volume volume = replica.getSnapshot().getHousehold().volumes().get(managedVolume);
     if (volume == null) {
       throw new HometreeException(ErrorCode.NOT_FOUND, "no volume has the ID " + managedVolume);

@@ -1,8 +1,11 @@
 package hometree.content;
 
 import hometree.content.cache.ChunkRun;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Sha256;
 import java.security.MessageDigest;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads verified chunks of one content version. Not thread-safe. */
@@ -38,9 +41,17 @@ public interface ChunkReader extends AutoCloseable {
 
   /** Reads the whole file, which has {@code size} bytes, and returns its SHA-256. */
   default byte[] computeDigest(long size) {
+    return computeDigest(size, () -> false);
+  }
+
+  /** As {@link #computeDigest(long)}, but fails once {@code isCancelled} is true. */
+  default byte[] computeDigest(long size, BooleanSupplier isCancelled) {
     MessageDigest digest = Sha256.createDigest();
     long position = 0;
     while (position < size) {
+      if (isCancelled.getAsBoolean()) {
+        throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "its hashing was cancelled");
+      }
       ChunkRun run = read(position, position + ChunkRun.MAX_BYTES);
       digest.update(run.data(), (int) (position - run.position()), (int) (run.getEnd() - position));
       position = run.getEnd();

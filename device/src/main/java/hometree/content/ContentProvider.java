@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ public final class ContentProvider {
   private final ContentCache cache;
   private final ThumbnailCache thumbnails;
   private final ServedChecksums checksums = new ServedChecksums(CHECKSUM_CAPACITY_BYTES);
+  private final CopyVerifier copyVerifier;
   volatile BackupSource backups = BackupSource.NONE;
 
   ContentProvider(
@@ -45,6 +47,7 @@ public final class ContentProvider {
     this.localFiles = localFiles;
     this.cache = cache;
     this.thumbnails = thumbnails;
+    copyVerifier = new CopyVerifier(replica, localFiles, this, checksums);
   }
 
   /** Opens what the disk holds now, on a revision no older than {@code listedRevision}. */
@@ -76,6 +79,10 @@ public final class ContentProvider {
       }
       return copy;
     }
+  }
+
+  public CopyVerifier getCopyVerifier() {
+    return copyVerifier;
   }
 
   public BackupSource getBackups() {
@@ -140,7 +147,7 @@ public final class ContentProvider {
     return value;
   }
 
-  private boolean mayHideWrites(ContentKey key) {
+  boolean mayHideWrites(ContentKey key) {
     try (ChunkReader reader = openAttached(key).reader()) {
       return reader.mayHideWrites();
     }
@@ -157,8 +164,12 @@ public final class ContentProvider {
   }
 
   private byte[] hashFile(ContentKey key) {
+    return hashFile(key, () -> false);
+  }
+
+  byte[] hashFile(ContentKey key, BooleanSupplier isCancelled) {
     try (ChunkReader reader = openAttached(key).reader()) {
-      byte[] value = reader.computeDigest(key.size());
+      byte[] value = reader.computeDigest(key.size(), isCancelled);
       ReplicaSnapshot snapshot = replica.getSnapshot();
       Predicate<byte[]> isExpected =
           Fingerprint.findDigestTest(snapshot, key.file(), key.version());
@@ -253,7 +264,7 @@ public final class ContentProvider {
         "it has changed since content version " + key.version() + "; read it again");
   }
 
-  private ListedFile resolveAttached(Id file, Id knownRevision) {
+  ListedFile resolveAttached(Id file, Id knownRevision) {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     if (!snapshot.covers(knownRevision)) {
       // A rolled-back owner would answer with a revision older than the one that the reader lists.

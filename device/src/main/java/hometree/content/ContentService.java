@@ -57,6 +57,7 @@ public final class ContentService implements AutoCloseable {
   private final ContentCache cache;
   private final ConnectionPool pool;
   private final Reachability reachability;
+  private final UnlistedRevisions unlistedRevisions;
   private final CopyFallback copies;
   private final FileOpener opener;
   private final ContentProvider provider;
@@ -67,6 +68,7 @@ public final class ContentService implements AutoCloseable {
   private final PinCopier pinCopier;
   private final PinConfirmer pinConfirmer;
   private final BackupTransfers backupTransfers;
+  private final CopyChecks copyChecks;
   private final AbortedTransfers abortedTransfers;
   private volatile ContentSettings settings;
   private Runnable settingsListener = () -> {};
@@ -77,6 +79,7 @@ public final class ContentService implements AutoCloseable {
       LocalFiles localFiles,
       ContentPeers peers,
       Path cacheDirectory,
+      Path servedRevisionsPath,
       ProgramRunner programRunner,
       NegativeCache unreachableFiles) {
     this.replica = replica;
@@ -92,10 +95,10 @@ public final class ContentService implements AutoCloseable {
     pool = new ConnectionPool(peers, throttle);
     reachability = new Reachability(replica, localFiles, peers, pool);
     provider = new ContentProvider(replica, localFiles, cache, thumbnails);
+    unlistedRevisions = new UnlistedRevisions(replica, servedRevisionsPath);
     RemoteFiles remoteFiles =
-        new RemoteFiles(
-            pool, cache, reachability, unreachableFiles, new UnlistedRevisions(replica));
-    copies = new CopyFallback(tree, cache, reachability, pool);
+        new RemoteFiles(pool, cache, reachability, unreachableFiles, unlistedRevisions);
+    copies = new CopyFallback(tree, cache, reachability, pool, provider.getCopyVerifier());
     opener = new FileOpener(replica, localFiles, cache, provider, remoteFiles, copies);
     derivations =
         new Derivations(
@@ -104,6 +107,9 @@ public final class ContentService implements AutoCloseable {
     pinCopier = new PinCopier(replica, cache, opener);
     pinConfirmer = new PinConfirmer(cache, pinCopier, provider);
     backupTransfers = new BackupTransfers(replica, localFiles, provider, remoteFiles, pinCopier);
+    copyChecks =
+        new CopyChecks(
+            replica, reachability, remoteFiles, backupTransfers, provider.getCopyVerifier());
   }
 
   /** Loads the cache in {@code cacheDirectory}, which is created if needed. Starts no thread. */
@@ -113,6 +119,7 @@ public final class ContentService implements AutoCloseable {
       LocalFiles localFiles,
       ContentPeers peers,
       Path cacheDirectory,
+      Path servedRevisionsPath,
       ProgramRunner programRunner) {
     return new ContentService(
         replica,
@@ -120,6 +127,7 @@ public final class ContentService implements AutoCloseable {
         localFiles,
         peers,
         cacheDirectory,
+        servedRevisionsPath,
         programRunner,
         new NegativeCache(System::nanoTime));
   }
@@ -168,17 +176,27 @@ public final class ContentService implements AutoCloseable {
       return Availability.LOCAL;
     }
     Availability availability = reachability.getVolumeAvailability(entry.volume(), host);
-    if (availability != Availability.LOCAL && cache.findComplete(entry.contentVersion()) != null) {
+    if (availability == Availability.LOCAL) {
+      return availability;
+    }
+    ContentKey key = getReadableKey(entry);
+    if (cache.findComplete(key.version()) != null) {
       return Availability.CACHED;
     }
     if (availability == Availability.OFFLINE) {
-      availability =
-          reachability.getBackupAvailability(
-              new ContentKey(entry.recordId(), entry.contentVersion(), entry.size()));
+      availability = reachability.getBackupAvailability(key);
     }
-    return availability == Availability.LOCAL
-        ? availability
-        : Collections.min(List.of(availability, copies.getAvailability(entry)));
+    return key.version().equals(entry.contentVersion())
+        ? Collections.min(List.of(availability, copies.getAvailability(entry)))
+        : availability;
+  }
+
+  /** Returns the listed content of {@code entry}, or a newer one that this device has served. */
+  public ContentKey getReadableKey(Entry entry) {
+    Revision served = unlistedRevisions.findRevision(entry.recordId());
+    return served != null
+        ? ContentKey.of(served)
+        : new ContentKey(entry.recordId(), entry.contentVersion(), entry.size());
   }
 
   /** Returns the scan of {@code volume} that {@code host} has recently reported. Never blocks. */
@@ -263,6 +281,15 @@ public final class ContentService implements AutoCloseable {
   /** Runs {@code listener} after each later {@link #setSettings}. */
   public synchronized void setSettingsListener(Runnable listener) {
     settingsListener = listener;
+  }
+
+  /** Runs {@code listener} whenever {@link #getReadableKey} gets ahead of the tree. */
+  public void setServedRevisionListener(Runnable listener) {
+    unlistedRevisions.setListener(listener);
+  }
+
+  public CopyChecks getCopyChecks() {
+    return copyChecks;
   }
 
   public BackupTransfers getBackupTransfers() {

@@ -2,6 +2,7 @@ package hometree.content;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.content.cache.CacheLease;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
@@ -11,12 +12,12 @@ import hometree.content.peer.Reachability;
 import hometree.content.peer.SourceSearch;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
-import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
+import hometree.runtime.SystemTaskRunner;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyGroups;
@@ -26,8 +27,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +46,9 @@ final class CopyFallback {
   /** A group can have thousands of members, and a page examines one group per entry. */
   private static final int MAX_COPIES_PER_LISTED_ENTRY = 32;
 
+  /** A hard disk reads this much in half a second. */
+  private static final long MAX_PROMPTLY_HASHED_BYTES = 64 << 20;
+
   /** Opens the newest reachable revision of a file. */
   interface Opener {
     /** {@code prefetches} tells whether a remote owner should send the first chunks at once. */
@@ -54,8 +61,15 @@ final class CopyFallback {
   private final ContentCache cache;
   private final Reachability reachability;
   private final ConnectionPool pool;
+  private final CopyVerifier verifier;
 
-  CopyFallback(Tree tree, ContentCache cache, Reachability reachability, ConnectionPool pool) {
+  CopyFallback(
+      Tree tree,
+      ContentCache cache,
+      Reachability reachability,
+      ConnectionPool pool,
+      CopyVerifier verifier) {
+    this.verifier = verifier;
     this.tree = tree;
     this.cache = cache;
     this.reachability = reachability;
@@ -81,14 +95,12 @@ final class CopyFallback {
   }
 
   /**
-   * Opens {@code file}, or a copy under the revision of {@code file}. As for a cached file, a
-   * reachable owner confirms that revision before a copy on this device is read. If the file or the
-   * copy may hide writes, that proves no equality, and the file itself is read.
-   *
-   * @param hasher returns the SHA-256 of a file on an attached volume
+   * Opens {@code file}, or a copy under the revision of {@code file}. No byte of a copy is returned
+   * before all of it has been hashed. As for a cached file, a reachable owner confirms that
+   * revision before a copy on this device is read. If the file or the copy may hide writes, that
+   * proves no equality, and the file itself is read.
    */
-  OpenedFile openFile(
-      ListedFile file, ReadDeadline deadline, Opener opener, Function<ContentKey, byte[]> hasher) {
+  OpenedFile openFile(ListedFile file, ReadDeadline deadline, Opener opener) {
     List<Copy> localCopies = listLocalCopies(file);
     OpenedFile original;
     try {
@@ -96,49 +108,60 @@ final class CopyFallback {
     } catch (HometreeException failure) {
       return readCopy(
           file.getKey(),
-          copy -> adoptCopy(file, copy, opener.openFile(copy, true), hasher, deadline),
+          copy -> adoptCopy(file, copy, opener.openFile(copy, true), () -> false, deadline),
           failure,
           deadline);
     }
-    OpenedFile local =
-        ContentKey.of(original.revision()).equals(file.getKey())
-                && !original.reader().mayHideWrites()
-            ? tryCopies(
-                localCopies,
-                copy ->
-                    adoptCopy(
-                        file,
-                        copy,
-                        requireVisibleWrites(opener.openFile(copy, true)),
-                        hasher,
-                        deadline),
-                deadline)
-            : null;
-    if (local == null) {
+    if (localCopies.isEmpty()
+        || !ContentKey.of(original.revision()).equals(file.getKey())
+        || original.reader().mayHideWrites()) {
       return original;
     }
-    try (ChunkReader remote = original.reader()) {
-      return new OpenedFile(
-          original.revision(),
-          ((CopyReader) local.reader()).withPermissions(remote.getPermissions()));
-    }
+    Function<BooleanSupplier, Optional<ChunkReader>> copyOpener =
+        isCancelled ->
+            Optional.ofNullable(
+                    tryCopies(
+                        localCopies,
+                        copy ->
+                            adoptCopy(
+                                file,
+                                copy,
+                                requireVisibleWrites(opener.openFile(copy, true)),
+                                isCancelled,
+                                deadline),
+                        deadline))
+                .map(OpenedFile::reader);
+    return new OpenedFile(
+        original.revision(),
+        new PreferredCopyReader(
+            original.reader(),
+            copyOpener,
+            isHashedPromptly(file) ? Runnable::run : SystemTaskRunner.BLOCKING_EXECUTOR));
+  }
+
+  private static boolean isHashedPromptly(ListedFile file) {
+    return file.getKey().size() <= MAX_PROMPTLY_HASHED_BYTES;
   }
 
   /**
    * Applies {@code reader} to the confirmed copies on this device, then to {@code file} and, if its
    * owner is unreachable, to the other confirmed copies, until one succeeds. For a copy, {@code
    * reader} must read exactly the given content version. A copy is first checked as for {@link
-   * #openFile}.
+   * #openFile}, but a large one only by its status, because the owner replaces the result later.
    */
   <T> T readFile(
-      ListedFile file,
-      ReadDeadline deadline,
-      Opener opener,
-      Function<ContentKey, byte[]> hasher,
-      Function<ListedFile, T> reader) {
+      ListedFile file, ReadDeadline deadline, Opener opener, Function<ListedFile, T> reader) {
     Function<ListedFile, T> copyReader =
         copy -> {
-          adoptCopy(file, copy, opener.openFile(copy, false), hasher, deadline).reader().close();
+          OpenedFile opened = opener.openFile(copy, false);
+          boolean needsDigest =
+              isHashedPromptly(file)
+                  || !ContentKey.of(opened.revision()).equals(copy.getKey())
+                  || opened.reader().mayHideWrites()
+                  || !opened.reader().isConfirmedByOwner();
+          (needsDigest ? adoptCopy(file, copy, opened, () -> false, deadline) : opened)
+              .reader()
+              .close();
           return reader.apply(copy);
         };
     T result = tryCopies(listLocalCopies(file), copyReader, deadline);
@@ -191,8 +214,8 @@ final class CopyFallback {
     if (result != null) {
       return result;
     }
-    throw copies.stream()
-        .filter(copy -> !copy.isConfirmed() && mayAnswer(copy, deadline))
+    throw listLikelyCopies(view, key).stream()
+        .filter(copy -> mayAnswer(copy, deadline))
         .findFirst()
         .map(copy ->
             new HometreeException(
@@ -224,17 +247,11 @@ final class CopyFallback {
       ListedFile file,
       ListedFile copy,
       OpenedFile opened,
-      Function<ContentKey, byte[]> hasher,
+      BooleanSupplier isCancelled,
       ReadDeadline deadline) {
     try {
-      byte[] cachedDigest = opened.reader().hashUnconfirmedBytes();
-      boolean isUnchanged =
-          ContentKey.of(opened.revision()).equals(copy.getKey())
-              && !opened.reader().mayHideWrites()
-              && cachedDigest == null;
-      Function<ContentKey, byte[]> digestLoader =
-          key -> cachedDigest != null ? cachedDigest : loadDigest(copy, key, hasher, deadline);
-      if (!isUnchanged && !hasSameContent(file, copy, opened.revision(), digestLoader)) {
+      if (!hasSameContent(
+          file, copy, opened.revision(), () -> hashCopy(copy, opened, isCancelled, deadline))) {
         throw new HometreeException(
             ErrorCode.REVISION_CHANGED, "the copy has changed since it was compared");
       }
@@ -252,10 +269,7 @@ final class CopyFallback {
    * rename, or after a drive has changed its host, gives unchanged bytes a new content version.
    */
   private boolean hasSameContent(
-      ListedFile file,
-      ListedFile copy,
-      Revision current,
-      Function<ContentKey, byte[]> digestLoader) {
+      ListedFile file, ListedFile copy, Revision current, Supplier<byte[]> digestLoader) {
     ReplicaSnapshot snapshot = tree.getView().getSnapshot();
     int row = findFingerprintedRow(snapshot, file.getKey().file(), file.getKey().version());
     Fingerprint expected = row == NONE ? null : Fingerprint.findCurrent(snapshot, row);
@@ -265,17 +279,28 @@ final class CopyFallback {
         || current.body().modifiedMillis() != copy.revision().body().modifiedMillis()) {
       return false;
     }
-    return expected.matchesDigest(digestLoader.apply(key));
+    return expected.matchesDigest(digestLoader.get());
   }
 
-  /** Returns the digest that the owner of {@code copy} has for {@code key}. */
-  private byte[] loadDigest(
-      ListedFile copy, ContentKey key, Function<ContentKey, byte[]> hasher, ReadDeadline deadline) {
-    DeviceId host = copy.volume().host();
-    return reachability.getVolumeAvailability(copy.volumeId(), host) == Availability.LOCAL
-        ? hasher.apply(key)
-        : new SourceSearch(pool, reachability, copy, deadline)
-            .fetchResult(PeerRequest.ofDigest(key));
+  /** Returns the digest of the bytes that {@code opened} reads, computed where they are. */
+  private byte[] hashCopy(
+      ListedFile copy, OpenedFile opened, BooleanSupplier isCancelled, ReadDeadline deadline) {
+    ContentKey key = ContentKey.of(opened.revision());
+    ChunkReader reader = opened.reader();
+    if (!reader.isConfirmedByOwner()) {
+      byte[] cachedDigest = reader.hashUnconfirmedBytes();
+      return cachedDigest != null ? cachedDigest : reader.computeDigest(key.size(), isCancelled);
+    }
+    if (reachability.isAttached(copy.volumeId())) {
+      return verifier.hashCopy(key, isCancelled);
+    }
+    try (CacheLease lease = cache.acquireCompleteLease(key)) {
+      if (lease != null && !reader.mayHideWrites()) {
+        return lease.computeDigestIfAbsent(() -> reader.computeDigest(key.size(), isCancelled));
+      }
+    }
+    return new SourceSearch(pool, reachability, copy, deadline)
+        .fetchResult(PeerRequest.ofHashCopy(key));
   }
 
   private Availability getAvailability(ListedFile file) {
@@ -295,13 +320,28 @@ final class CopyFallback {
         : listReachableCopies(view.getCopyGroups(), key.file(), key.version(), Integer.MAX_VALUE);
   }
 
-  /** Returns those of up to {@code limit} copies that are not offline, the nearest first. */
+  private List<Copy> listLikelyCopies(TreeView view, ContentKey key) {
+    int row = findFingerprintedRow(view.getSnapshot(), key.file(), key.version());
+    if (row == NONE) {
+      return List.of();
+    }
+    CopyGroups groups = view.getCopyGroups();
+    return selectReachable(groups, row, groups.listLikelyCopies(row, MAX_COPIES_PER_LISTED_ENTRY));
+  }
+
   private List<Copy> listReachableCopies(CopyGroups groups, Id file, Id version, int limit) {
+    int row = findFingerprintedRow(groups.getSnapshot(), file, version);
+    return row == NONE
+        ? List.of()
+        : selectReachable(groups, row, groups.getOtherMembers(row, limit));
+  }
+
+  /** Returns those of {@code otherRows} that are not offline, the nearest first. */
+  private List<Copy> selectReachable(CopyGroups groups, int row, int[] otherRows) {
     ReplicaSnapshot snapshot = groups.getSnapshot();
     RecordTable table = snapshot.getTable();
-    int row = findFingerprintedRow(snapshot, file, version);
     List<Copy> copies = new ArrayList<>();
-    for (int other : row == NONE ? new int[0] : groups.getOtherMembers(row, limit)) {
+    for (int other : otherRows) {
       ListedFile copy = ListedFile.resolve(snapshot, table.getRecordId(table.getRecord(other)));
       Availability availability = getAvailability(copy);
       if (availability != Availability.OFFLINE) {
@@ -325,10 +365,6 @@ final class CopyFallback {
   /** Gives the verified chunks of a copy the checksums of the content version {@code version}. */
   private record CopyReader(ChunkReader source, Id version, int permissions)
       implements ChunkReader {
-    CopyReader withPermissions(int originalPermissions) {
-      return new CopyReader(source, version, originalPermissions);
-    }
-
     @Override
     public ChunkRun read(long position, long end) {
       ChunkRun run = source.read(position, end);

@@ -72,18 +72,13 @@ final class FileOpener {
             openSource(
                 source.equals(newest) ? file : source,
                 prefetches ? firstPosition : RemoteFiles.NO_PREFETCH,
-                deadline),
-        provider::computeDigest);
+                deadline));
   }
 
   /** Applies {@code reader} to {@code file}, or to a copy whose bytes are still equal. */
   <T> T readFileOrCopy(ListedFile file, ReadDeadline deadline, Function<ListedFile, T> reader) {
     return copies.readFile(
-        file,
-        deadline,
-        (copy, _) -> openSource(copy, RemoteFiles.NO_PREFETCH, deadline),
-        provider::computeDigest,
-        reader);
+        file, deadline, (copy, _) -> openSource(copy, RemoteFiles.NO_PREFETCH, deadline), reader);
   }
 
   private OpenedFile openSource(ListedFile file, long firstPosition, ReadDeadline deadline) {

@@ -312,7 +312,14 @@ public final class ContentHousehold implements AutoCloseable {
     /** Its refusals never expire, so that no test depends on how soon it asks again. */
     private ContentService createService() {
       return new ContentService(
-          replica, tree, volume, this, cacheDirectory, programs, new NegativeCache(() -> 0));
+          replica,
+          tree,
+          volume,
+          this,
+          cacheDirectory,
+          cacheDirectory.resolve("served"),
+          programs,
+          new NegativeCache(() -> 0));
     }
 
     private void stop() {

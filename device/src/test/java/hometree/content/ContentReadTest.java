@@ -48,6 +48,17 @@ class ContentReadTest extends ContentTestBase {
   }
 
   @Test
+  void cachedVersionIsNotAvailableOnceANewerOneWasServed() {
+    Id file = publishFile("a", createBytes(1, 1000));
+    laptop.readFile(file);
+    nas.volume.saveFile(file, createBytes(2, 4 << 20));
+    laptop.openFile(file).close();
+
+    nas.setConnected(false);
+    assertThat(laptop.getAvailability(file)).isEqualTo(Availability.OFFLINE);
+  }
+
+  @Test
   void writeThatChangesNoTimestampGetsANewVersion() {
     byte[] bytes = createBytes(1, 1000);
     Id file = publishFile("a", bytes);

@@ -98,6 +98,33 @@ class CopyFallbackTest extends CopyTestBase {
     assertFailure(() -> laptop.openFile(original), ErrorCode.OWNER_UNREACHABLE, "device \"nas\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesACopyWithADamagedSectorAndWithdrawsIt(boolean isLocal) {
+    byte[] copyBytes = createBytes(2, 100_000);
+    Id photo = nas.volume.createFile("a.jpg", copyBytes.clone());
+    laptop.volume.createFile("a.jpg", copyBytes);
+    runRound();
+    copyBytes[99_999]++;
+    assertFailure(
+        () -> (isLocal ? laptop : phone).openFile(photo),
+        ErrorCode.OWNER_UNREACHABLE,
+        "device \"nas\"");
+    household.replicateAll();
+    assertThat(locateFile(photo).fileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void readsFromTheOwnerIfItsOwnCopyHasADamagedSector() {
+    byte[] copyBytes = createBytes(2, 100_000);
+    Id photo = nas.volume.createFile("a.jpg", copyBytes.clone());
+    laptop.volume.createFile("a.jpg", copyBytes);
+    runRound();
+    nas.setConnected(true);
+    copyBytes[0]++;
+    assertThat(laptop.readFile(photo)).isEqualTo(createBytes(2, 100_000));
+  }
+
   @Test
   void readsFromTheOwnerIfItsOwnCopyMayHideWrites() {
     byte[] copyBytes = createBytes(2, 1000);

@@ -10,6 +10,7 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.platform.disk.TestFileSystems;
 import hometree.scan.compare.CopyComparer;
+import hometree.testing.KnownIssues;
 import hometree.tree.TreeView;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.report.Copies;
@@ -50,6 +51,18 @@ class UnverifiedCopyTest extends IdentityTestBase {
     laptop.rescan();
 
     assertHashedAgain(laptop, "b", isEdited);
+  }
+
+  /** A pin serves the listed version if the owner is switched off before it hashes the file. */
+  @Test
+  void editedAndRenamedFileIsNotListedWithItsOldVersion() throws Exception {
+    runScript(EDIT_SCRIPT);
+    moveEntry("a", "b");
+    laptop.rescan();
+
+    KnownIssues.expectFailure(
+        "not to be equal",
+        () -> assertThat(laptop.findEntry("b").contentVersion()).isNotEqualTo(originalVersion));
   }
 
   @ParameterizedTest

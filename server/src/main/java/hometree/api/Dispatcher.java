@@ -4,6 +4,7 @@ import hometree.api.access.CrossOriginRequests;
 import hometree.api.access.RequestGuard;
 import hometree.api.endpoint.RequestMetrics;
 import hometree.api.endpoint.TreeEndpoints;
+import hometree.http.ContentSender;
 import hometree.http.Exchange;
 import hometree.http.Grant;
 import hometree.http.Query;
@@ -109,7 +110,8 @@ final class Dispatcher extends Handler.Abstract {
       Grant grant = authorizeRequest(request, route);
       if (route.requiredRole() != Route.Role.ANONYMOUS) {
         sessions.detectRollback(requestToken);
-        session = () -> sessions.issueToken(requestToken);
+        session =
+            () -> sessions.issueToken(requestToken, ContentSender.findServedRevision(response));
         callback = discardBodyBefore(completion, request, MAX_AUTHORIZED_DISCARD_BYTES);
       }
       if (!Set.of("GET", "HEAD", "PROPFIND").contains(request.getMethod())) {

@@ -20,6 +20,7 @@ import org.eclipse.jetty.http.HttpDateTime;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 
 /** Answers GET and HEAD for a file, with the ranges and preconditions of RFC 9110. Thread-safe. */
@@ -57,6 +58,12 @@ public final class ContentSender {
   public ContentSender(ContentService content, ReadAuthorizer authorizer) {
     this.authorizer = authorizer;
     this.content = content;
+  }
+
+  /** Returns the revision whose content {@code response} has, or null. */
+  public static @Nullable Id findServedRevision(Response response) {
+    String revision = response.getHeaders().get(REVISION_HEADER);
+    return revision == null ? null : Id.parse(revision);
   }
 
   /** Returns the strong entity tag of a content version. */

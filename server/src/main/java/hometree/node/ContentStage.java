@@ -38,6 +38,7 @@ record ContentStage(
                 volumes.manager().getLocalFiles(),
                 peers.transport(),
                 cacheDirectory,
+                storage.directory().getServedRevisionsPath(),
                 Platform.detectPlatform().getProgramRunner()));
 
     resources.add(content.startCacheSync(scheduler));

@@ -9,6 +9,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
+import hometree.node.SessionTokens.Session;
 import hometree.replica.Futures;
 import hometree.replica.Replica;
 import hometree.replica.RollbackStatus;
@@ -16,6 +17,7 @@ import hometree.store.LocalKey;
 import hometree.sync.SyncEngine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -39,7 +41,7 @@ public final class SessionGate {
   private static final int MAX_REFUSED_ENTRY_COUNT = 4096;
   private static final byte[] WAIVER_KEY = LocalKey.STALE_WAIVER.getKey();
 
-  private record IssuedToken(VersionVector vector, String text) {}
+  private record IssuedToken(Session session, String text) {}
 
   private final Replica replica;
   private final SyncEngine engine;
@@ -60,7 +62,7 @@ public final class SessionGate {
     tokens = new SessionTokens(household);
     byte[] stored = replica.getStore().get(WAIVER_KEY);
     waived = stored == null ? VersionVector.EMPTY : new ByteReader(stored).readVector();
-    lastIssued = new IssuedToken(VersionVector.EMPTY, tokens.encode(VersionVector.EMPTY));
+    lastIssued = new IssuedToken(Session.EMPTY, tokens.encode(VersionVector.EMPTY));
     replica.addListener(_ -> waiters.forEach(LockSupport::unpark));
   }
 
@@ -229,15 +231,31 @@ public final class SessionGate {
    * after the snapshot was taken or the write returned. Never throws, so errors can carry it too.
    */
   public String issueToken(@Nullable String requestToken) {
+    return issueToken(requestToken, null);
+  }
+
+  /** As {@link #issueToken(String)}, for a response with the content of {@code servedRevision}. */
+  public String issueToken(@Nullable String requestToken, @Nullable Id servedRevision) {
     ReplicaSnapshot snapshot = replica.getSnapshot();
-    List<Id> missing = findMissing(snapshot, decodeTokenIfValid(requestToken));
-    VersionVector vector =
-        missing.isEmpty()
-            ? snapshot.getVector()
-            : snapshot.getVector().join(VersionVector.of(missing));
+    DeviceId device = replica.getDeviceId();
+    Session requested = decodeSessionIfValid(requestToken);
+    List<Id> missing = findMissing(snapshot, requested.getRequiredVector(device));
+    VersionVector served = requested.getServedVector(device);
+    List<Id> unlisted =
+        findMissing(
+            snapshot,
+            servedRevision == null
+                ? served
+                : served.join(VersionVector.of(List.of(servedRevision))));
+    Session session =
+        new Session(
+            missing.isEmpty()
+                ? snapshot.getVector()
+                : snapshot.getVector().join(VersionVector.of(missing)),
+            unlisted.isEmpty() ? Map.of() : Map.of(device.low(), VersionVector.of(unlisted)));
     IssuedToken issued = lastIssued;
-    if (!issued.vector().equals(vector)) {
-      issued = new IssuedToken(vector, tokens.encode(vector));
+    if (!issued.session().equals(session)) {
+      issued = new IssuedToken(session, tokens.encode(session));
       lastIssued = issued;
     }
     return issued.text();
@@ -245,7 +263,7 @@ public final class SessionGate {
 
   /** Returns the token for a client without credentials: it reveals nothing of this replica. */
   public String echoToken(@Nullable String requestToken) {
-    return tokens.encode(decodeTokenIfValid(requestToken));
+    return tokens.encode(decodeSessionIfValid(requestToken));
   }
 
   /** Ends recovery and waives {@code requestToken} and every token refused so far, durably. */
@@ -308,18 +326,26 @@ public final class SessionGate {
   }
 
   private VersionVector decodeToken(@Nullable String token) {
-    if (token == null || token.isBlank()) {
-      return VersionVector.EMPTY;
-    }
-    IssuedToken issued = lastIssued;
-    return token.equals(issued.text()) ? issued.vector() : tokens.decode(token);
+    return decodeSession(token).getRequiredVector(replica.getDeviceId());
   }
 
   private VersionVector decodeTokenIfValid(@Nullable String token) {
+    return decodeSessionIfValid(token).getRequiredVector(replica.getDeviceId());
+  }
+
+  private Session decodeSession(@Nullable String token) {
+    if (token == null || token.isBlank()) {
+      return Session.EMPTY;
+    }
+    IssuedToken issued = lastIssued;
+    return token.equals(issued.text()) ? issued.session() : tokens.decode(token);
+  }
+
+  private Session decodeSessionIfValid(@Nullable String token) {
     try {
-      return decodeToken(token);
+      return decodeSession(token);
     } catch (HometreeException e) {
-      return VersionVector.EMPTY;
+      return Session.EMPTY;
     }
   }
 }

@@ -49,6 +49,7 @@ public final class StateDirectory implements AutoCloseable {
           "paused",
           "reserve",
           RevocationLog.FILE_NAME,
+          "served",
           "store",
           "store-mirror");
 
@@ -132,6 +133,10 @@ public final class StateDirectory implements AutoCloseable {
 
   Path getCachePath() {
     return path.resolve("cache");
+  }
+
+  Path getServedRevisionsPath() {
+    return path.resolve("served");
   }
 
   static Path getIndexManifestPath(Path home) {

@@ -43,6 +43,20 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
+  void whereisNamesNoBackupThatWasDeletedFromItsDisk() throws IOException {
+    writeFile("essay.txt", "text");
+    addBackup(DOCS);
+    laptop.node().setPaused(true);
+    String request = "/v1/whereis?path=" + DOCS + "/essay.txt";
+    assertThat(nas.getClient().get(request).requireJson().path("backups")).hasSize(1);
+
+    Files.delete(getBackupDirectory().resolve("current/essay.txt"));
+
+    assertThat(nas.getClient().get(request).getText()).doesNotContain("\"device_count\":2");
+    waitUntil("the backup is withdrawn", () -> countMatches(nas, "copies:2") == 0);
+  }
+
+  @Test
   void staleCopyServesNoReadAndIsRestoredAsOutdated() throws IOException {
     writeFile("essay.txt", "first");
     addBackup(DOCS);

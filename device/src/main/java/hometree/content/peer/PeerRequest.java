@@ -6,6 +6,7 @@ import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
 import hometree.content.peer.Protocol.FrameType;
 import hometree.media.thumbnail.ThumbnailSize;
+import hometree.model.Id;
 import hometree.model.Revision;
 import java.time.Duration;
 import java.util.Arrays;
@@ -37,6 +38,21 @@ public record PeerRequest(
 
   public static PeerRequest ofVerifyDigest(ContentKey key) {
     return ofHashing(FrameType.VERIFY_DIGEST, key);
+  }
+
+  public static PeerRequest ofHashCopy(ContentKey key) {
+    return ofHashing(FrameType.HASH_COPY, key);
+  }
+
+  public static PeerRequest ofConfirmCopy(ContentKey key) {
+    return of(FrameType.CONFIRM_COPY, Protocol.encodeKey(key), Protocol.BUSY_TIMEOUT);
+  }
+
+  public static PeerRequest ofCheckBackup(Id managedVolume, ContentKey key, boolean readsAll) {
+    return of(
+        FrameType.CHECK_BACKUP,
+        Protocol.encodeKey(key).writeId(managedVolume).writeBoolean(readsAll),
+        getHashingTimeout(readsAll ? key.size() : 0));
   }
 
   public static PeerRequest ofRecordDigests(List<ContentKey> keys) {

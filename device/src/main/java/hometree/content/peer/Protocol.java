@@ -98,7 +98,16 @@ public final class Protocol {
      */
     RECORD_DIGESTS,
     /** A query of the catalog of a backup. The result is a page of its files. */
-    BACKUP_QUERY
+    BACKUP_QUERY,
+    /** As {@link #DIGEST}, but the result is that of the bytes that a read returns now. */
+    HASH_COPY,
+    /** A content key, whose status the owner compares with its record. The result is empty. */
+    CONFIRM_COPY,
+    /**
+     * A content key, a managed volume's ID, and whether to read all of its backup there. The result
+     * is then the SHA-256 digest, and otherwise empty.
+     */
+    CHECK_BACKUP
   }
 
   private Protocol() {}

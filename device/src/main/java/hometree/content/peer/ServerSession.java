@@ -185,6 +185,18 @@ final class ServerSession {
         provider.recordDigests(List.of(keys));
         yield new byte[0];
       }
+      case HASH_COPY ->
+          provider.getCopyVerifier().hashCopy(Protocol.decodeKey(request), () -> false);
+      case CONFIRM_COPY -> {
+        provider.getCopyVerifier().confirmCopy(Protocol.decodeKey(request));
+        yield new byte[0];
+      }
+      case CHECK_BACKUP -> {
+        ContentKey key = Protocol.decodeKey(request);
+        yield provider
+            .getCopyVerifier()
+            .checkBackup(request.readId(), key, request.readBoolean(), device);
+      }
       case VERIFY_CHUNKS -> verifyChunks(request);
       case THUMBNAIL ->
           provider.getThumbnail(

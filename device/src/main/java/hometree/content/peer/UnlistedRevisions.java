@@ -8,14 +8,19 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.LocalKey;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +34,13 @@ public final class UnlistedRevisions {
   private final Replica replica;
   private final Map<Id, Revision> revisionsByFile = new ConcurrentHashMap<>();
 
-  public UnlistedRevisions(Replica replica) {
+  private final ServedRevisionLog log;
+  private volatile Runnable listener = () -> {};
+
+  /** Loads the revisions from the store, and from the file {@code logPath}. */
+  public UnlistedRevisions(Replica replica, Path logPath) {
     this.replica = replica;
+    log = new ServedRevisionLog(logPath);
     byte[] prefix = startKey().toByteArray();
     replica
         .getStore()
@@ -41,6 +51,28 @@ public final class UnlistedRevisions {
               revisionsByFile.put(file, Protocol.decodeRevision(file, new ByteReader(value)));
               return true;
             });
+    try {
+      for (Revision served : log.loadRevisions()) {
+        revisionsByFile.merge(
+            served.key().subject(), served, BinaryOperator.maxBy(Revision::compareTo));
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot read the served revisions in {}: {}", logPath, e.toString());
+    }
+    log.allocateSpace();
+  }
+
+  /** Runs {@code newListener}, which must not block, after each new revision. */
+  public void setListener(Runnable newListener) {
+    listener = newListener;
+  }
+
+  /** Returns the revision of {@code file} that was served ahead of the listed one, or null. */
+  public @Nullable Revision findRevision(Id file) {
+    Revision served = revisionsByFile.get(file);
+    Revision listed =
+        served == null ? null : replica.getSnapshot().findWinner(RecordKey.ofEntity(file));
+    return served != null && listed != null && isAhead(served, listed) ? served : null;
   }
 
   /** Returns {@code listed} with the newest revision that this device has listed or served. */
@@ -71,16 +103,48 @@ public final class UnlistedRevisions {
           "%d files were read before their changes arrived; run `hometree sync wait`"
               .formatted(revisionsByFile.size()));
     }
-    revisionsByFile.put(file, served);
-    mutations.add(
-        new Mutation(
-            createKey(file), Protocol.writeRevision(new ByteWriter(), served).toByteArray()));
+    if (!log.isEmpty()) {
+      revisionsByFile.values().forEach(each -> mutations.add(createMutation(each)));
+    }
+    mutations.add(createMutation(served));
     try {
       replica.getStore().write(mutations, /* sync= */ true);
+      resetLog();
     } catch (HometreeException e) {
-      // A full state directory fails no read.
-      LOG.warn("cannot store the served revision {}: {}", served.id(), e.getMessage());
+      appendToLog(served, e);
     }
+    revisionsByFile.put(file, served);
+    listener.run();
+  }
+
+  private void resetLog() {
+    try {
+      if (!log.isEmpty()) {
+        log.clearRevisions();
+      }
+      log.allocateSpace();
+    } catch (IOException e) {
+      LOG.debug("cannot empty the log of served revisions: {}", e.toString());
+    }
+  }
+
+  /** A revision that a restart would forget is not served. */
+  private void appendToLog(Revision served, HometreeException storeFailure) {
+    try {
+      log.appendRevision(served);
+    } catch (IOException e) {
+      throw new HometreeException(
+          ErrorCode.STORAGE_FAILURE,
+          "it has changed, and this device cannot record that (%s): %s"
+              .formatted(e.getMessage(), storeFailure.getMessage()),
+          e);
+    }
+  }
+
+  private static Mutation createMutation(Revision served) {
+    return new Mutation(
+        createKey(served.key().subject()),
+        Protocol.writeRevision(new ByteWriter(), served).toByteArray());
   }
 
   private List<Mutation> removeListedRevisions() {

@@ -86,6 +86,7 @@ public final class PinManager implements AutoCloseable {
     hold.meteredLink().addListener(manager.worker::retryFailedFiles);
     replica.addListener(_ -> manager.worker.signalChange());
     content.setSettingsListener(manager.worker::signalChange);
+    content.setServedRevisionListener(manager.worker::requestPass);
     manager.worker.start();
     return manager;
   }

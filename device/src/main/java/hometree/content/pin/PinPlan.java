@@ -167,7 +167,10 @@ final class PinPlan {
   private boolean addFile(PinStore store, Entry entry, String path, Map<Id, PlannedFile> files) {
     Availability availability = content.getAvailability(entry);
     Volume volume = view.getSnapshot().getHousehold().volumes().get(entry.volume());
-    ContentKey key = new ContentKey(entry.recordId(), entry.contentVersion(), entry.size());
+    ContentKey key =
+        store instanceof PinStore.Originals
+            ? content.getReadableKey(entry)
+            : new ContentKey(entry.recordId(), entry.contentVersion(), entry.size());
     // An existing copy stays, because a disk can be mounted or unmounted during the test.
     if (volume != null
         && !volume.portable()

@@ -21,6 +21,7 @@ import hometree.scan.record.Directory;
 import hometree.scan.record.Records;
 import hometree.scan.volume.AbsenceEvidence;
 import hometree.scan.volume.UnconfirmedDisks;
+import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Exclusions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -228,6 +229,8 @@ final class MissingEntries {
     }
     if (disk != null) {
       disks.recordAbsence(disk);
+    } else {
+      withdrawCopies(winner.key().subject());
     }
     context
         .report()
@@ -236,6 +239,26 @@ final class MissingEntries {
             "it has vanished, but %s, or run `hometree volume accept NAME` if it was deleted"
                 .formatted(doubt));
     return false;
+  }
+
+  /** What may have been deleted stays listed, but is no copy until it has been hashed again. */
+  private void withdrawCopies(Id id) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    IntArrayList rows = IntArrayList.of(Records.findRow(snapshot, id));
+    while (!rows.isEmpty()) {
+      int row = rows.popInt();
+      if (table.getType(row) == RecordType.DIRECTORY) {
+        snapshot.forEachChild(table.getRecord(row), rows::add);
+      } else if (snapshot.isLive(row) && Fingerprint.isRecorded(snapshot, row)) {
+        Id file = Records.getId(table, row);
+        Baseline baseline = context.baselines().find(file);
+        if (baseline != null && !context.batch().isPending(file)) {
+          context.batch().putBaseline(file, baseline.withFlag(Baseline.UNVERIFIED));
+          context.batch().commitIfDue();
+        }
+      }
+    }
   }
 
   /** A mount point that was removed with its parent keeps its entries too. */

@@ -29,28 +29,25 @@ import hometree.tree.report.Duplicates;
 import hometree.tree.report.UncomparedFiles;
 import hometree.tree.rule.Rule;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reports disk usage and copies, and has owners hash files to confirm them. */
 public final class ReportEndpoints implements Endpoints {
   private static final int DEFAULT_GROUP_LIMIT = 50;
   private static final int MAX_GROUP_LIMIT = 1000;
-  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   private final Node node;
   private final EntryWriter entryWriter;
+  private final CopyConfirmer confirmer;
 
   public ReportEndpoints(Node node) {
     this.node = node;
     entryWriter = new EntryWriter(node.getContentService());
+    confirmer = new CopyConfirmer(node);
   }
 
   @Override
@@ -111,6 +108,11 @@ public final class ReportEndpoints implements Endpoints {
   }
 
   private void sendCopies(Exchange exchange) throws IOException {
+    String afterId = exchange.getQuery().findString("uncompared_after");
+    if (afterId == null) {
+      TreeView recorded = node.getTree().getView();
+      confirmer.confirmCopies(recorded, TreeEndpoints.resolveEntry(recorded, exchange.getQuery()));
+    }
     TreeView view = node.getTree().getView();
     Entry file = TreeEndpoints.resolveEntry(view, exchange.getQuery());
     Copies copies = Copies.locateFile(view, file);
@@ -119,7 +121,6 @@ public final class ReportEndpoints implements Endpoints {
         BackupCopies.findGroupVolumes(view.getCopyGroups(), row).stream()
             .map(volume -> view.resolveId(volume.toString()))
             .toList();
-    String afterId = exchange.getQuery().findString("uncompared_after");
     UncomparedFiles uncompared =
         UncomparedFiles.findFiles(view, file, afterId == null ? null : Id.parse(afterId));
     exchange.sendJson(json -> {
@@ -148,7 +149,8 @@ public final class ReportEndpoints implements Endpoints {
   }
 
   private void sendDigest(Exchange exchange) throws IOException {
-    Entry file = TreeEndpoints.resolveEntry(node.getTree().getView(), exchange.getQuery());
+    TreeView view = node.getTree().getView();
+    Entry file = TreeEndpoints.resolveEntry(view, exchange.getQuery());
     Copies.requireFile(file);
     String path = file.path() == null ? exchange.getQuery().requireString("path") : file.path();
     boolean isVerification = exchange.getQuery().getBoolean("verify");
@@ -158,10 +160,15 @@ public final class ReportEndpoints implements Endpoints {
         isVerification
             ? verifyDigest(file, path)
             : node.getContentService().getDigest(file.recordId(), path);
-    // The owner records the digest; until that replicates, reports still say "likely".
-    waitForReplication(snapshot ->
-        Digests.findDigest(snapshot, file.recordId(), digest.contentVersion()) != null
-            && !Objects.equals(snapshot.findWinner(key), replaced));
+    // The owner records the digest; until that replicates, reports count no copy.
+    var _ =
+        confirmer.waitForReplication(snapshot ->
+            Digests.findDigest(snapshot, file.recordId(), digest.contentVersion()) != null
+                && !Objects.equals(snapshot.findWinner(key), replaced));
+    sendHash(exchange, digest);
+  }
+
+  private static void sendHash(Exchange exchange, DerivedData digest) throws IOException {
     exchange.sendJson(json -> {
       json.writeStringField("sha256", HexFormat.of().formatHex(digest.bytes()));
       json.writeStringField("content_version", digest.contentVersion().toString());
@@ -175,18 +182,12 @@ public final class ReportEndpoints implements Endpoints {
       if (e.getCode() != ErrorCode.REVISION_CHANGED) {
         throw e;
       }
-      waitForReplication(snapshot -> {
-        Revision listed = snapshot.findWinner(RecordKey.ofEntity(file.recordId()));
-        return listed == null || !listed.contentVersion().equals(file.contentVersion());
-      });
+      var _ =
+          confirmer.waitForReplication(snapshot -> {
+            Revision listed = snapshot.findWinner(RecordKey.ofEntity(file.recordId()));
+            return listed == null || !listed.contentVersion().equals(file.contentVersion());
+          });
       return node.getContentService().verifyDigest(file.recordId(), path);
-    }
-  }
-
-  private void waitForReplication(Predicate<ReplicaSnapshot> hasArrived) {
-    long deadline = System.nanoTime() + REPLICATION_TIMEOUT.toNanos();
-    while (!hasArrived.test(node.getReplica().getSnapshot()) && deadline - System.nanoTime() > 0) {
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }
 
