@@ -441,6 +441,33 @@ class ScopeTest extends TreeFixture {
   }
 
   @Test
+  void annotationsOfARewrittenCopyOutsideTheScopeAreWithheld() {
+    Id form = createComparedFile(volume, "form.doc", "blank");
+    Id copy = createComparedFile(volume, "copy.doc", "blank");
+    editor.applyEdits(List.of(createTagEdit(form, List.of("todo"), List.of())));
+    connectEntries(form, copy);
+    editor.applyEdits(List.of(createTagEdit(copy, List.of("payroll"), List.of())));
+    editor.createFolder("/Kids", "name:form.doc", List.of());
+    assertThat(openScopedView("/Kids").stat("/Kids/form.doc").tags())
+        .containsExactly("payroll", "todo");
+    RecordView before = new RecordView(openScopedView("/Kids").getRecordSource(), null);
+
+    rewriteFile(copy, "copy.doc");
+    RecordView after = new RecordView(openScopedView("/Kids").getRecordSource(), before);
+    assertThat(after.getDifference().annotationRows().stream().mapToObj(after::getId))
+        .contains(form);
+
+    setField(copy, "note", "salary");
+    TreeReader view = openScopedView("/Kids");
+    assertThat(view.stat("/Kids/form.doc").toString())
+        .contains("todo")
+        .doesNotContain("payroll", "salary");
+    assertThat(searchPaths(view, "note:salary")).isEmpty();
+    assertThat(searchPaths(view, "tag:payroll")).isEmpty();
+    assertThat(searchPaths(view, "tag:todo -note:salary")).containsExactly("/Kids/form.doc");
+  }
+
+  @Test
   void ruleGrantsARewrittenCopyThatMatchesWithoutInheritedAnnotations() {
     Id form = createComparedFile(volume, "form.doc", "blank");
     Id copy = createComparedFile(volume, "copy.doc", "blank");

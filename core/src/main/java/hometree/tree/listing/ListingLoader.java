@@ -15,6 +15,7 @@ import hometree.tree.rule.RuleEvaluator;
 import hometree.tree.structure.FolderRecord;
 import hometree.tree.structure.FolderTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -80,12 +81,14 @@ public final class ListingLoader {
    * Returns the entries that {@code rule} would have if only {@code rows}, and the names that are
    * visible to {@code resolver}, existed. The result is not cached.
    */
-  public RoaringBitmap selectMatches(Rule rule, RoaringBitmap rows, ContainerResolver resolver) {
-    RoaringBitmap matches =
-        RoaringBitmap.and(
-            new RuleEvaluator(rule, state.snapshot, state.getColumns(), resolver)
-                .findMatchingRows(0),
-            rows);
+  public RoaringBitmap selectMatches(
+      Rule rule,
+      RoaringBitmap rows,
+      ContainerResolver resolver,
+      BiConsumer<RuleEvaluator, RoaringBitmap> correctMatches) {
+    RuleEvaluator evaluator = new RuleEvaluator(rule, state.snapshot, state.getColumns(), resolver);
+    RoaringBitmap matches = RoaringBitmap.and(evaluator.findMatchingRows(0), rows);
+    correctMatches.accept(evaluator, matches);
     if (!ClutterMode.isAlwaysIncluded(rule)) {
       matches =
           state

@@ -8,6 +8,7 @@ import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -103,18 +104,14 @@ final class PropertyFilter implements RowFilter, IntConsumer {
    * Returns this filter with the result least favorable to a file for its {@code untrusted} fields.
    */
   RowFilter withUntrustedFields(UntrustedFields untrusted, boolean isExcluding) {
-    if (isExcluding) {
-      return untrusted.replacedFields().stream().anyMatch(fieldTest)
-          ? (_, candidates) -> candidates
-          : this;
+    if (isExcluding && untrusted.replacedFields().stream().anyMatch(fieldTest)) {
+      return (_, candidates) -> candidates;
     }
-    return untrusted.fields().isEmpty()
+    Set<String> omitted = isExcluding ? untrusted.withheldFields() : untrusted.fields();
+    return omitted.isEmpty()
         ? this
         : new PropertyFilter(
-            snapshot,
-            annotations,
-            fieldTest.and(field -> !untrusted.fields().contains(field)),
-            valueTest);
+            snapshot, annotations, fieldTest.and(field -> !omitted.contains(field)), valueTest);
   }
 
   @Override

@@ -22,7 +22,11 @@ import hometree.tree.structure.FolderTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -85,6 +89,54 @@ final class InheritedAnnotations {
         Fingerprint.findSha256(state.snapshot, id, file.contentVersion()));
   }
 
+  /**
+   * Returns the notes, tags and ratings of {@code row} that were written on another existing file,
+   * which has other content and is not among {@code scopeRows}.
+   */
+  List<Revision> listOutsideEdits(int row, RoaringBitmap scopeRows) {
+    if (!isConnectedFile(row)) {
+      return List.of();
+    }
+    Component component = Component.ofRecord(state.snapshot, state.table.getRecord(row));
+    Set<Id> outsiders =
+        component
+            .streamMemberRows()
+            .filter(member -> state.isShown(member) && !scopeRows.contains(member))
+            .mapToObj(member -> state.table.getRecordId(state.table.getRecord(member)))
+            .filter(member -> !isEquivalent(member, row))
+            .collect(Collectors.toSet());
+    return outsiders.isEmpty()
+        ? List.of()
+        : component.readAnnotations().values().stream()
+            .filter(annotation -> isDescriptive(annotation.key().field()))
+            .flatMap(annotation ->
+                Stream.concat(annotation.leaves().stream(), annotation.history().stream()))
+            .filter(
+                edit -> outsiders.contains(EditOrigins.findOrigin(state.snapshot, component, edit)))
+            .toList();
+  }
+
+  /** Returns the fields of {@code row} whose winner is one of {@code edits}. */
+  Set<String> selectWinningFields(int row, List<Revision> edits) {
+    Map<String, RecordState> annotations =
+        Component.ofRecord(state.snapshot, state.table.getRecord(row)).readAnnotations();
+    return annotations.values().stream()
+        .filter(annotation -> edits.contains(annotation.winner()))
+        .map(annotation -> annotation.key().field())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns those of {@code rows} that share their annotations with another entry. */
+  RoaringBitmap selectConnectedRows(RoaringBitmap rows) {
+    return RoaringBitmap.and(rows, connectedRows);
+  }
+
+  private static boolean isDescriptive(String field) {
+    return field.equals(Fields.NOTE)
+        || field.equals(Fields.RATING)
+        || field.startsWith(Fields.TAG_PREFIX);
+  }
+
   /** Returns the members {@code rows} of {@code folder} that a grant of that folder covers. */
   RoaringBitmap selectGrantedRows(FolderTree.Node folder, RoaringBitmap rows) {
     int[] refusedRows =
@@ -126,7 +178,7 @@ final class InheritedAnnotations {
   }
 
   private UntrustedFields findUntrustedFields(Component component, int row) {
-    UntrustedFields untrusted = new UntrustedFields(new HashSet<>(), new HashSet<>());
+    UntrustedFields untrusted = new UntrustedFields(new HashSet<>(), new HashSet<>(), Set.of());
     component
         .readAnnotations()
         .forEach((field, annotation) -> {

@@ -163,6 +163,10 @@ final class Scope {
         });
   }
 
+  WithheldAnnotations getWithheldAnnotations() {
+    return new WithheldAnnotations(state, inherited, rows);
+  }
+
   List<FolderListing> getFolderListings() {
     return folderListings;
   }

@@ -292,7 +292,9 @@ final class ScopedView extends AbstractView {
     // Otherwise a negated term would test the annotations of copies outside the scope.
     Rule rule = Rule.parseSearch(text).withoutCopyAnnotations();
     RoaringBitmap matches =
-        new ListingLoader(state, true).selectMatches(rule, scope.rows, resolver);
+        new ListingLoader(state, true)
+            .selectMatches(
+                rule, scope.rows, resolver, scope.getWithheldAnnotations()::correctMatches);
     return new Contents(List.of(), new Listing(state, new ListingKey.Matches(rule), matches));
   }
 
@@ -320,6 +322,9 @@ final class ScopedView extends AbstractView {
         copies.size() == details.annotatedCopies().size()
             ? details
             : new Inspector(state).createDetails(location, details.entry(), details.path());
+    if (location instanceof Location.OfRow entry) {
+      visible = scope.getWithheldAnnotations().omitFrom(entry.row(), visible);
+    }
     Map<String, Id> linkFolderIds = new TreeMap<>(visible.linkFolderIds());
     linkFolderIds.keySet().removeIf(path -> !scope.containsFolder(path));
     // The details of a listed entry have no path.
