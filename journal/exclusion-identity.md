@@ -33,6 +33,16 @@ Ignored directories have no watches, so no notification shows that a deletion is
 
 The old rules take at most 4 MB for each volume. Beyond that, and across a restart, they end without a delay.
 
+## Cost
+
+A rescan of 20,000 directories with 60,000 files, as the median of seven, in three alternating runs at a load of about 100 on 32 cores:
+
+| | 0.4.0 | Now |
+|---|---|---|
+| The excluded directory is in place | 1.03, 0.77, 0.86 s | 0.88, 0.85, 0.89 s |
+| It was deleted, so each directory is compared with its sample | 1.05, 0.79, 0.79 s | 1.04, 1.09, 1.03 s |
+| From the deletion of an ignore file until its files are listed | 0.08 to 0.11 s | 2.1 s |
+
 ## What remains
 
 - A running device shares the target of a move to another file system if the move also renames it, or if the target is a Btrfs subvolume without its own mount. It cannot be told from a copy.
