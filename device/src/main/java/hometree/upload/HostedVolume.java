@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Carries out the operations on one managed volume of this device. Thread-safe. */
 final class HostedVolume {
@@ -77,9 +78,16 @@ final class HostedVolume {
           new Reply(
               List.of(),
               List.of(),
-              versions.listVersions(query.path(), query.offset(), query.limit()));
+              versions.listVersions(
+                  query.path(),
+                  query.offset(),
+                  query.limit(),
+                  directory -> createVersionFilter(requester, directory)));
       case Operation.RestoreVersion restoration ->
-          editInOrder(request, restoration.path(), editor -> editor.restoreVersion(restoration));
+          editInOrder(
+              request,
+              restoration.path(),
+              editor -> restoreVersion(editor, restoration, requester));
       case Operation.DeleteVersion deletion ->
           editInOrder(
               request,
@@ -90,6 +98,31 @@ final class HostedVolume {
                 return Reply.EMPTY;
               });
     };
+  }
+
+  /** A deleted directory has taken its unlisted files along, which only the host may name. */
+  private Predicate<VolumePath> createVersionFilter(Requester requester, VolumePath directory) {
+    return requester.isForwarded()
+        ? host.volumes().createDisplacedFileFilter(host.volume(), directory)
+        : _ -> true;
+  }
+
+  /** Restores every file, and reports those that {@code requester} may know of. */
+  private Reply restoreVersion(
+      EntryEditor editor, Operation.RestoreVersion restoration, Requester requester) {
+    if (!requester.isForwarded()) {
+      return editor.restoreVersion(restoration);
+    }
+    versions.requireFiles(
+        restoration.version(),
+        restoration.path(),
+        directory -> createVersionFilter(requester, directory));
+    Reply reply = editor.restoreVersion(restoration);
+    return Reply.ofOutcomes(
+        reply.outcomes().stream()
+            .filter(outcome -> !host.volumes().isIgnored(host.volume(), outcome.path()))
+            .toList(),
+        reply.revisions());
   }
 
   void expireState() {

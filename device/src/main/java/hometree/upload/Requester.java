@@ -17,6 +17,11 @@ public interface Requester {
     return isConnected();
   }
 
+  /** Returns whether another member has forwarded the request. It may learn no unlisted name. */
+  default boolean isForwarded() {
+    return false;
+  }
+
   static HometreeException createEndedFailure() {
     return new HometreeException(
         ErrorCode.OWNER_UNREACHABLE,

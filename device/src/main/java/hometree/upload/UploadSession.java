@@ -94,6 +94,11 @@ final class UploadSession implements Requester {
   }
 
   @Override
+  public boolean isForwarded() {
+    return true;
+  }
+
+  @Override
   public boolean isConnected() {
     return !hasEnded;
   }

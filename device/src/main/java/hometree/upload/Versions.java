@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * .hometree/versions/ID/PATH}. An ID is the time of the change. Nothing expires. Thread-safe.
  */
 final class Versions {
-  private static final VolumePath ROOT = ManagedDirectory.METADATA.resolve(FileName.of("versions"));
+  private static final VolumePath ROOT = ManagedDirectory.VERSIONS;
   private static final DateTimeFormatter ID_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -82,12 +84,20 @@ final class Versions {
         directory, _ -> listIds().stream().mapToLong(id -> measureUsage(id, directory)).sum());
   }
 
-  /** Returns a page of the versions of the files at or below {@code path}, newest first. */
-  List<Version> listVersions(VolumePath path, int offset, int limit) {
+  /**
+   * Returns a page of the versions of the files at or below {@code path}, newest first.
+   *
+   * @param createFilter returns the test of the files of a version, given its directory
+   */
+  List<Version> listVersions(
+      VolumePath path,
+      int offset,
+      int limit,
+      Function<VolumePath, Predicate<VolumePath>> createFilter) {
     List<Version> page = new ArrayList<>();
     int remainingOffset = offset;
     for (String id : listIds()) {
-      List<Version> files = listFiles(id, path);
+      List<Version> files = selectFiles(id, path, createFilter);
       files.stream().skip(remainingOffset).limit(limit - page.size()).forEach(page::add);
       remainingOffset = Math.max(0, remainingOffset - files.size());
       if (page.size() == limit) {
@@ -99,7 +109,13 @@ final class Versions {
 
   /** Returns the files of the version {@code id} at or below {@code path}, of which it has some. */
   List<Version> requireFiles(String id, VolumePath path) {
-    List<Version> files = parseId(id) == null ? List.of() : listFiles(id, path);
+    return requireFiles(id, path, _ -> _ -> true);
+  }
+
+  /** As {@link #requireFiles(String, VolumePath)}, with the filter of {@link #listVersions}. */
+  List<Version> requireFiles(
+      String id, VolumePath path, Function<VolumePath, Predicate<VolumePath>> createFilter) {
+    List<Version> files = parseId(id) == null ? List.of() : selectFiles(id, path, createFilter);
     if (files.isEmpty()) {
       throw new HometreeException(
           ErrorCode.NOT_FOUND,
@@ -146,6 +162,12 @@ final class Versions {
       throw failures.getFirst().cause();
     }
     deleteEmptyDirectories(id, path);
+  }
+
+  private List<Version> selectFiles(
+      String id, VolumePath path, Function<VolumePath, Predicate<VolumePath>> createFilter) {
+    Predicate<VolumePath> filter = createFilter.apply(getPath(id, VolumePath.ROOT));
+    return listFiles(id, path).stream().filter(file -> filter.test(file.path())).toList();
   }
 
   private List<Version> listFiles(String id, VolumePath path) {
