@@ -229,6 +229,7 @@ paths:
   /v1/whereis:
     get:
       summary: The copies of the file named by exactly one of `path` and `id`, itself included
+      description: Reachable devices first check their copies and backups. 409 `revision_changed` if one has changed and no record of that has arrived.
       parameters:
         - $ref: "#/components/parameters/path"
         - $ref: "#/components/parameters/id"
@@ -253,6 +254,7 @@ paths:
       summary: The SHA-256 digest of a file; unless it is recorded, the owner reads the file and records it
       parameters:
         - { name: verify, in: query, description: "Read the file even if its digest is recorded; if that differs, the file gets a new content version", schema: { type: boolean, default: false } }
+        - { name: backup, in: query, description: "Hash instead the backup of the file, or of a copy, on this managed volume; 503 if it is unreachable, damaged or different", schema: { $ref: "#/components/schemas/Id" } }
         - $ref: "#/components/parameters/path"
         - $ref: "#/components/parameters/id"
       responses:
@@ -1609,7 +1611,7 @@ components:
     Copies:
       type: object
       properties:
-        match: { enum: [likely, confirmed], description: "`likely`: the same size and samples; `confirmed`: also the same SHA-256" }
+        match: { enum: [likely, confirmed], description: "`confirmed`: two or more copies or backups with the same SHA-256; `likely`: there is no second one" }
         size: { type: integer }
         file_count: { type: integer }
         device_count: { type: integer }

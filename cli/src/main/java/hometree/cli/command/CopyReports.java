@@ -26,19 +26,21 @@ final class CopyReports {
   }
 
   /**
-   * Prints the response to {@code request}. With {@code verify}, the files of its groups and all
-   * uncompared files of their sizes are hashed first, and the command fails after printing if one
-   * of them was unavailable.
+   * Prints the response to {@code request}. With {@code verify}, the files of its groups, their
+   * backups and all uncompared files of their sizes are hashed first, and the command fails after
+   * printing if one of them was unavailable.
    */
   void printReport(
       ApiRequest request,
       boolean verify,
       Function<JsonNode, Iterable<JsonNode>> groupSelector,
       Consumer<JsonNode> printer) {
-    List<CommandException> failures =
-        verify
-            ? hashFiles(groupSelector.apply(context.getClient().sendRequest(request)))
-            : List.of();
+    List<CommandException> failures = new ArrayList<>();
+    if (verify) {
+      failures.addAll(hashFiles(groupSelector.apply(context.getClient().sendRequest(request))));
+      // Hashing can join the file with a copy that has a backup.
+      failures.addAll(hashBackups(groupSelector.apply(context.getClient().sendRequest(request))));
+    }
     JsonNode report = context.getClient().sendRequest(request);
     context.printResult(report, () -> printer.accept(report));
     if (!failures.isEmpty()) {
@@ -106,19 +108,18 @@ final class CopyReports {
   private void collectFiles(JsonNode group, Map<String, JsonNode> filesById) {
     List<JsonNode> files = new ArrayList<>();
     group.path("entries").forEach(files::add);
-    JsonNode member = files.isEmpty() ? group.path("other_entries").path(0) : files.getFirst();
     String afterId = null;
     JsonNode page;
     do {
       ApiRequest request =
           ApiRequest.get("/v1/whereis")
-              .withParameter("id", member.path("id").asText())
+              .withParameter("id", getMemberId(group))
               .withParameter("uncompared_after", afterId);
       page = context.getClient().sendRequest(request).path("uncompared_entries");
       page.forEach(files::add);
       afterId = page.path(page.size() - 1).path("id").asText();
     } while (!page.isEmpty());
-    if (files.size() > 1 || group.path("entries").isEmpty()) {
+    if (files.size() > 1 || group.path("entries").isEmpty() || !group.path("backups").isEmpty()) {
       files.forEach(file -> filesById.putIfAbsent(file.path("id").asText(), file));
     }
   }
@@ -126,19 +127,48 @@ final class CopyReports {
   private List<CommandException> hashFiles(Iterable<JsonNode> groups) {
     Map<String, JsonNode> filesById = new LinkedHashMap<>();
     groups.forEach(group -> collectFiles(group, filesById));
-    List<JsonNode> files = List.copyOf(filesById.values());
+    return sendDigestRequests(
+        filesById.values().stream()
+            .map(file ->
+                Map.entry(
+                    file.path("name").asText(), createDigestRequest(file.path("id").asText())))
+            .toList());
+  }
+
+  private List<CommandException> hashBackups(Iterable<JsonNode> groups) {
+    List<Map.Entry<String, ApiRequest>> requests = new ArrayList<>();
+    for (JsonNode group : groups) {
+      for (JsonNode volume : group.path("backups")) {
+        requests.add(
+            Map.entry(
+                "the backup on " + volume.path("name").asText(),
+                createDigestRequest(getMemberId(group))
+                    .withParameter("backup", volume.path("id").asText())));
+      }
+    }
+    return sendDigestRequests(requests);
+  }
+
+  private static String getMemberId(JsonNode group) {
+    String listName = group.path("entries").isEmpty() ? "other_entries" : "entries";
+    return group.path(listName).path(0).path("id").asText();
+  }
+
+  private static ApiRequest createDigestRequest(String fileId) {
+    return ApiRequest.post("/v1/digest")
+        .withParameter("id", fileId)
+        .withParameter("verify", "true")
+        .withReadTimeout(Duration.ZERO);
+  }
+
+  /** Sends {@code requests}, each with the name of what it hashes, and returns the failures. */
+  private List<CommandException> sendDigestRequests(List<Map.Entry<String, ApiRequest>> requests) {
     List<CommandException> failures = new ArrayList<>();
     try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
-      for (int i = 0; i < files.size(); i++) {
-        progress.showProgress(i, files.size(), "hashing " + files.get(i).path("name").asText());
+      for (int i = 0; i < requests.size(); i++) {
+        progress.showProgress(i, requests.size(), "hashing " + requests.get(i).getKey());
         try {
-          context
-              .getClient()
-              .sendRequest(
-                  ApiRequest.post("/v1/digest")
-                      .withParameter("id", files.get(i).path("id").asText())
-                      .withParameter("verify", "true")
-                      .withReadTimeout(Duration.ZERO));
+          context.getClient().sendRequest(requests.get(i).getValue());
         } catch (CommandException e) {
           failures.add(e);
         }

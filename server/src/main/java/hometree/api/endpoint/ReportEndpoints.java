@@ -58,7 +58,8 @@ public final class ReportEndpoints implements Endpoints {
         Route.of("GET", "/v1/whereis", this::sendCopies)
             .withParameters("path", "id", "uncompared_after"),
         Route.of("GET", "/v1/digest", this::sendRecordedDigest).withParameters("path", "id"),
-        Route.of("POST", "/v1/digest", this::sendDigest).withParameters("path", "id", "verify"));
+        Route.of("POST", "/v1/digest", this::sendDigest)
+            .withParameters("path", "id", "verify", "backup"));
   }
 
   private void sendDiskUsage(Exchange exchange) throws IOException {
@@ -152,6 +153,12 @@ public final class ReportEndpoints implements Endpoints {
     TreeView view = node.getTree().getView();
     Entry file = TreeEndpoints.resolveEntry(view, exchange.getQuery());
     Copies.requireFile(file);
+    String backupVolume = exchange.getQuery().findString("backup");
+    if (backupVolume != null) {
+      sendHash(
+          exchange, confirmer.verifyBackup(view, file, view.resolveId(backupVolume).recordId()));
+      return;
+    }
     String path = file.path() == null ? exchange.getQuery().requireString("path") : file.path();
     boolean isVerification = exchange.getQuery().getBoolean("verify");
     RecordKey key = new RecordKey(file.recordId(), Fields.SHA256);

@@ -66,21 +66,23 @@ export function createCopiesSection(signal) {
 }
 
 /**
- * Says how certain the match is, and offers to have the owners hash what is not confirmed.
+ * Says whether there are copies, and offers to have backups and uncompared files hashed.
  * @param {Copies} copies
  * @param {() => unknown} reload called once the digests are recorded
  */
 export function createMatchControls(copies, reload) {
-  const isConfirmed = copies.match === "confirmed";
-  const badge =
-    copies.file_count > 1 &&
-    (isConfirmed ? createBadge("good", "Identical") : createBadge("neutral", "Likely copies"));
-  if (!copies.uncompared_count && (isConfirmed || copies.file_count < 2)) return badge;
+  const badge = copies.file_count > 1 && createBadge("good", "Identical");
+  if (!copies.uncompared_count && !copies.backups?.length) return badge;
   async function verifyCopies() {
     const failures = [];
-    for (const { id } of [...copies.entries, ...(await listUncomparedFiles(copies))]) {
+    const files = [...copies.entries, ...(await listUncomparedFiles(copies))];
+    const requests = [
+      ...files.map(({ id }) => ({ id })),
+      ...(copies.backups ?? []).map(({ id }) => ({ id: getMemberId(copies), backup: id })),
+    ];
+    for (const request of requests) {
       try {
-        await sendJson("POST", "digest", { id, verify: true });
+        await sendJson("POST", "digest", { ...request, verify: true });
       } catch (error) {
         failures.push(error);
       }
@@ -92,8 +94,13 @@ export function createMatchControls(copies, reload) {
 }
 
 /** @param {Copies} copies */
+function getMemberId(copies) {
+  return (copies.entries[0] ?? copies.other_entries[0])?.id;
+}
+
+/** @param {Copies} copies */
 async function listUncomparedFiles(copies) {
-  const id = (copies.entries[0] ?? copies.other_entries[0])?.id;
+  const id = getMemberId(copies);
   const files = /** @type {Entry[]} */ ([]);
   for (;;) {
     const page = await getJson("whereis", { id, uncompared_after: files.at(-1)?.id });
