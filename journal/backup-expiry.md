@@ -44,3 +44,16 @@ The index has up to four keys for each version, and none for a current copy. Kee
 
 A reserve file that is deleted for the plan was rejected: the program that filled the disk takes that space too. Expiring without a plan would miss an unrecorded mass overwrite.
 So expiry reads the plan's preview, and skips the files that it changes.
+`full_disk_hides_mass_overwrite.py` and `full_disk_keeps_copy_of_moved_file.py` check what it must keep.
+
+## Cost
+
+Seconds until a backup of 10,000 small files is current, in three alternating runs on 32 cores with a load of 50 to 80:
+
+| | Before | After |
+|---|---|---|
+| First backup | 10.7, 12.5, 13.5 | 10.7, 8.7, 11.7 |
+| All files overwritten | 5.5, 4.9, 5.0 | 4.7, 5.1, 4.9 |
+
+Opening a backup reads its index three times instead of once for expiry, which was not measured at full size.
+In one run on catalogs that 0.4.0 wrote, an ordinary version was there after 30 days and gone after 33, and a suspension lasted until `backup accept`.
