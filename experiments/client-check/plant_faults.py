@@ -52,7 +52,7 @@ FAULTS = {
         "java.util.concurrent.locks.LockSupport.parkNanos(3_000_000_000L);"
         " throw reachability.createRefusal(file, ownerRefusal);", "away", "cut_off_hotel", "check_deadlines"),
     "acknowledge-upload-without-fsync": Fault(
-        "device/src/main/java/hometree/managed/ChangeGroup.java", "staging.syncFile(name);", "",
+        "device/src/main/java/hometree/managed/StagedFile.java", "staging.syncFile(path.getName());", "",
         "backup", "power_loss", "check_uploads"),
     "restore-newest-version": Fault(
         "device/src/main/java/hometree/backup/Span.java", "fromMillis <= millis && (millis < toMillis || isOpen())",
@@ -61,10 +61,10 @@ FAULTS = {
         "device/src/main/java/hometree/upload/Quotas.java", "{versions.getUsage(directory)}", "{0}",
         "backup", "", "check_quotas"),
     "expire-while-suspended": Fault(
-        RETENTION, "ending == null || isSuspended", "ending == null", "drive", "", "check_restores"),
+        RETENTION, "&& getSuspendingFileCount() == 0", "", "drive", "", "check_restores"),
     "expire-by-one-clock": Fault(
-        RETENTION, "Math.min(now.wallMillis(), getReferenceMillis(household))", "now.wallMillis()",
-        "drive", "", "check_expiry"),
+        "device/src/main/java/hometree/backup/ClockReadings.java", "return findAgreedDay() - ",
+        "return toUtcDay(hostMillis) - ", "drive", "", "check_expiry"),
     "never-renew-mapping": Fault(
         "device/src/main/java/hometree/transport/mapping/PortMapping.java", "router.getLeaseSeconds() / 2", "300",
         "mapping", "restart_router", "check_recoveries", 100),
@@ -87,7 +87,7 @@ FAULTS = {
         "server/src/main/java/hometree/node/SessionGate.java", "() -> !replica.getRollbackStatus().isRestricted(),",
         "() -> true,", "index", "restore", "check_admissions", 20),
     "list-after-restore": Fault(
-        "server/src/main/java/hometree/node/SessionGate.java", "&& status.isProven()", "&& false",
+        "server/src/main/java/hometree/node/SessionGate.java", "() -> !status.hasPendingLoss()", "() -> true",
         "index", "restore", "check_monotonicity", 20),
     "acknowledge-note-without-fsync": Fault(
         "core/src/main/java/hometree/store/MirroredKeyValueStore.java", "store.write(versioned, sync)",
