@@ -127,7 +127,15 @@ final class FaultyDisk implements DirectoryHandle.Opener {
     if (name.equals("linkFile") && features == Features.NONE) {
       throw new FileSystemException(path.toString(), null, "Operation not permitted");
     }
-    interceptor.interceptCall(name);
+    try {
+      interceptor.interceptCall(name);
+    } catch (IOException e) {
+      // The real handles only log a failure of this method, which declares no exception.
+      if (name.equals("denyOtherUsers")) {
+        return null;
+      }
+      throw e;
+    }
     Path entry =
         arguments.length > 0 && arguments[0] instanceof FileName child
             ? path.resolve(child.toString())
