@@ -28,6 +28,16 @@ A network mount could have counted as shared storage whenever its mtime equals a
 With a reachable owner, a copy above 64 MiB is hashed in the background while the owner serves, and the read then changes over. Without the owner the first byte waits for the hash: 270 s for 40 GB at 150 MB/s (computed).
 The result is kept while its checksums are, and otherwise for an hour, so a seek does not repeat it.
 
+## Costs
+
+Three devices on one machine with a load average of 70, two alternating runs each:
+
+| | Before | After |
+|---|---|---|
+| `whereis` of two copies on other devices, median of 40 | 11 ms, 9 ms | 42 ms, 28 ms |
+| First read of 50 MiB through a local copy, three files | 114 to 401 ms | 333 to 543 ms |
+| Second read | 104 to 180 ms | 186 to 290 ms |
+
 ## A renamed file that was edited
 
 A pinned file that was edited with its size and mtime kept, and renamed while its owner was stopped, is listed under the new name before the owner has hashed it. A pin serves the old bytes if the owner goes off in between.
@@ -35,6 +45,6 @@ A pinned file that was edited with its size and mtime kept, and renamed while it
 | Option | Result |
 |---|---|
 | The scanner hashes such a file before it records the rename | One renamed video of 40 GB stops every change of its volume for 270 s (computed), against the 60 s of P4. A size limit leaves the bug above it |
-| A renamed file with a digest gets a new content version at once | Each plain rename then invalidates the pins, caches and backups of that file |
+| A renamed file with a digest gets a new content version at once | Tried. It ends the bug, and fails `UnverifiedCopyTest.renamedFileIsHashedAgain`: a plain rename then loses its content version, so pins and caches of that file are unreadable offline and a backup is outdated |
 
 It stays open: `UnverifiedCopyTest.editedAndRenamedFileIsNotListedWithItsOldVersion`.

@@ -233,6 +233,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/path"
         - $ref: "#/components/parameters/id"
+        - { name: recorded, in: query, description: Answer from this device's records and ask no device, schema: { type: boolean, default: false } }
         - { name: uncompared_after, in: query, description: Continues `uncompared_entries` after this ID, schema: { $ref: "#/components/schemas/Id" } }
       responses:
         "200": { description: The copies, content: { application/json: { schema: { $ref: "#/components/schemas/Copies" } } } }

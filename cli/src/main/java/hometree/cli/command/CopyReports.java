@@ -29,17 +29,23 @@ final class CopyReports {
    * Prints the response to {@code request}. With {@code verify}, the files of its groups, their
    * backups and all uncompared files of their sizes are hashed first, and the command fails after
    * printing if one of them was unavailable.
+   *
+   * @param recordedRequest as {@code request}, but checks no disk. A check could have a damaged
+   *     backup replaced before its verification, which would then not report it
    */
   void printReport(
       ApiRequest request,
+      ApiRequest recordedRequest,
       boolean verify,
       Function<JsonNode, Iterable<JsonNode>> groupSelector,
       Consumer<JsonNode> printer) {
     List<CommandException> failures = new ArrayList<>();
     if (verify) {
-      failures.addAll(hashFiles(groupSelector.apply(context.getClient().sendRequest(request))));
+      failures.addAll(
+          hashFiles(groupSelector.apply(context.getClient().sendRequest(recordedRequest))));
       // Hashing can join the file with a copy that has a backup.
-      failures.addAll(hashBackups(groupSelector.apply(context.getClient().sendRequest(request))));
+      failures.addAll(
+          hashBackups(groupSelector.apply(context.getClient().sendRequest(recordedRequest))));
     }
     JsonNode report = context.getClient().sendRequest(request);
     context.printResult(report, () -> printer.accept(report));
@@ -114,6 +120,7 @@ final class CopyReports {
       ApiRequest request =
           ApiRequest.get("/v1/whereis")
               .withParameter("id", getMemberId(group))
+              .withParameter("recorded", "true")
               .withParameter("uncompared_after", afterId);
       page = context.getClient().sendRequest(request).path("uncompared_entries");
       page.forEach(files::add);

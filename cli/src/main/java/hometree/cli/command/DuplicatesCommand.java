@@ -37,10 +37,13 @@ final class DuplicatesCommand implements Runnable {
   @Override
   public void run() {
     CopyReports reports = new CopyReports(context);
-    reports.printReport(
+    ApiRequest request =
         ApiRequest.get("/v1/duplicates")
             .withParameter("rule", String.join(" ", terms))
-            .withParameter("limit", limit),
+            .withParameter("limit", limit);
+    reports.printReport(
+        request,
+        request,
         verify,
         report -> report.path("groups"),
         report -> {

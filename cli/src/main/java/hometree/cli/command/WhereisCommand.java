@@ -27,6 +27,7 @@ final class WhereisCommand implements Runnable {
     CopyReports reports = new CopyReports(context);
     reports.printReport(
         ApiRequest.get("/v1/whereis").withPath(path),
+        ApiRequest.get("/v1/whereis").withPath(path).withParameter("recorded", "true"),
         verify,
         group -> List.of(group),
         reports::printGroup);

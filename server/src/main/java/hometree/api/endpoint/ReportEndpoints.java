@@ -56,7 +56,7 @@ public final class ReportEndpoints implements Endpoints {
         Route.of("GET", "/v1/du", this::sendDiskUsage).withParameters("path", "limit"),
         Route.of("GET", "/v1/duplicates", this::sendDuplicates).withParameters("rule", "limit"),
         Route.of("GET", "/v1/whereis", this::sendCopies)
-            .withParameters("path", "id", "uncompared_after"),
+            .withParameters("path", "id", "uncompared_after", "recorded"),
         Route.of("GET", "/v1/digest", this::sendRecordedDigest).withParameters("path", "id"),
         Route.of("POST", "/v1/digest", this::sendDigest)
             .withParameters("path", "id", "verify", "backup"));
@@ -110,7 +110,7 @@ public final class ReportEndpoints implements Endpoints {
 
   private void sendCopies(Exchange exchange) throws IOException {
     String afterId = exchange.getQuery().findString("uncompared_after");
-    if (afterId == null) {
+    if (afterId == null && !exchange.getQuery().getBoolean("recorded")) {
       TreeView recorded = node.getTree().getView();
       confirmer.confirmCopies(recorded, TreeEndpoints.resolveEntry(recorded, exchange.getQuery()));
     }

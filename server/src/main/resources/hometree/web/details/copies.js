@@ -103,7 +103,11 @@ async function listUncomparedFiles(copies) {
   const id = getMemberId(copies);
   const files = /** @type {Entry[]} */ ([]);
   for (;;) {
-    const page = await getJson("whereis", { id, uncompared_after: files.at(-1)?.id });
+    const page = await getJson("whereis", {
+      id,
+      recorded: true,
+      uncompared_after: files.at(-1)?.id,
+    });
     if (!page.uncompared_entries?.length) return files;
     files.push(...page.uncompared_entries);
   }
