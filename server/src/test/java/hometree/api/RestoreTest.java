@@ -40,19 +40,20 @@ class RestoreTest extends BackupFixture {
     Instant copiedTime = markTime();
     writeFile("later.txt", "later");
     waitForCopies();
-    Files.move(root.resolve("vault"), root.resolve("unplugged"));
+    restoreFiles(nas, DOCS, null);
+    sendRequest(nas, "DELETE", "?path=" + DOCS).requireJson();
+    sendRequest(nas, "POST", "/accept").requireJson(); // Returns once no plan is running.
     writeFile("deleted.txt", "second");
     writeFile("temporary.txt", "temporary");
     Instant awayTime = scanDisk();
     Files.delete(root.resolve("docs/deleted.txt"));
     Files.delete(root.resolve("docs/temporary.txt"));
     syncDisk();
-    IndexCompactions.compactIndex(nas.node().getReplica());
-    Files.move(root.resolve("unplugged"), root.resolve("vault"));
-    nas.node().getVolumeManager().rescanAll();
     waitUntil(
-        "the vault is back",
-        () -> sendRequest(nas, "GET", "/files?path=" + DOCS).getStatus() == 200);
+        "the NAS lists both deletions", () -> getBackup(nas).path("file_count").asInt() == 2);
+    IndexCompactions.compactIndex(nas.node().getReplica());
+    sendRequest(nas, "PUT", "?to=" + VAULT + "&path=" + DOCS).requireJson();
+    waitForCopies();
 
     assertThat(restoreFiles(nas, DOCS, awayTime))
         .isEqualTo(
