@@ -45,6 +45,7 @@ final class SourceComparison {
   /** The volumes that can have an entry of the source. */
   private final Set<Id> volumes = new HashSet<>();
 
+  private final boolean hasOnlyVolumes;
   private final Interval folderChanges;
 
   /** When the source may have had files of which not even a name is known. */
@@ -69,6 +70,7 @@ final class SourceComparison {
         volumes.add(table.getType(row).isDiskEntry() ? view.getRowAccess().findVolume(row) : id);
       }
     }
+    hasOnlyVolumes = volumes.containsAll(files.listingsById.keySet());
     folderChanges = changes.timesByFolder.values().stream().reduce(Interval.EMPTY, Interval::join);
     changes.timesByFolder.forEach(this::checkFolder);
   }
@@ -150,7 +152,7 @@ final class SourceComparison {
       history =
           deriveSpans(new SpanDeriver(history, folder, listed.get(folder), trace, now), row, times);
     }
-    if (folders.isEmpty() && times.hasDuration() && !history.isDirectory()) {
+    if (folders.isEmpty() && times.hasDuration()) {
       history = deriveUnlistedSpans(history, row, trace, times);
     }
     history = equateRenamedVersions(history, trace.history.revisions());
@@ -248,16 +250,16 @@ final class SourceComparison {
     return result;
   }
 
-  /** Considers a file that was not listed before its changes, and is not after them. */
+  /** Considers an entry that was not listed before its changes, and is not after them. */
   private FileHistory deriveUnlistedSpans(
       FileHistory history, int row, SourceHistory.Trace trace, Interval times) {
     Revision winner = trace.history.revisions().getLast();
-    if (trace.history.revisions().getFirst().body().isCompactTombstone()) {
-      if (history.spans().isEmpty()
-          && changes.mayBeNew(history.file())
-          && mayWriteSource(snapshot.getAuthor(winner.id()))) {
-        addGap(trace.history.gap(), winner.id());
-      }
+    // In a discarded revision, an entry can have been anywhere on its volume.
+    if ((changes.mayBeNew(history.file()) || !hasOnlyVolumes)
+        && mayWriteSource(snapshot.getAuthor(winner.id()))) {
+      addGap(trace.history.gap(), winner.id());
+    }
+    if (history.isDirectory() || trace.history.revisions().getFirst().body().isCompactTombstone()) {
       return history;
     }
     FileHistory result = history;

@@ -49,8 +49,7 @@ class RestoreTest extends BackupFixture {
     Files.delete(root.resolve("docs/deleted.txt"));
     Files.delete(root.resolve("docs/temporary.txt"));
     syncDisk();
-    waitUntil(
-        "the NAS lists both deletions", () -> getBackup(nas).path("file_count").asInt() == 2);
+    waitUntil("the NAS lists both deletions", () -> getBackup(nas).path("file_count").asInt() == 2);
     IndexCompactions.compactIndex(nas.node().getReplica());
     sendRequest(nas, "PUT", "?to=" + VAULT + "&path=" + DOCS).requireJson();
     waitForCopies();
@@ -63,6 +62,23 @@ class RestoreTest extends BackupFixture {
         .isEqualTo(Map.of("kept.txt", "kept", "deleted.txt", "first"));
     assertThat(listWarnings(DOCS, copiedTime)).isEmpty();
     assertThat(listWarnings(DOCS, null)).isEmpty();
+  }
+
+  @Test
+  void fileThatPassedThroughTheSourceInDiscardedRevisionsCausesAWarning() throws IOException {
+    writeFile("taxes/return.txt", "return");
+    writeFile("receipt.txt", "receipt");
+    addBackup(DOCS + "/taxes");
+    sendRequest(nas, "DELETE", "?path=" + DOCS + "/taxes").requireJson();
+    sendRequest(nas, "POST", "/accept").requireJson(); // Returns once no plan is running.
+    Files.move(root.resolve("docs/receipt.txt"), root.resolve("docs/taxes/receipt.txt"));
+    Instant insideTime = scanDisk();
+    Files.delete(root.resolve("docs/taxes/receipt.txt"));
+    syncDisk();
+    IndexCompactions.compactIndex(nas.node().getReplica());
+
+    assertThat(listWarnings(DOCS + "/taxes", insideTime)).isNotEmpty();
+    assertThat(listWarnings(DOCS + "/taxes", null)).isEmpty();
   }
 
   @Test
