@@ -105,6 +105,10 @@ def find_violation() -> str | None:
             for snapshot in *expected["snapshots"], away_snapshot, final_snapshot:
                 if violation := find_restore_violation(nas, *snapshot, is_complete=snapshot is not away_snapshot):
                     return violation
+            old_time = expected["snapshots"][-1][0]
+            result = nas.run_cli("backup", "restore", DOCS, Path(directory, "old"), "--before", old_time, check=False)
+            if result.returncode != 3 or "an earlier hometree recorded that time" not in result.stderr:
+                return f"a time that the old catalog cannot prove gave {result.returncode}: {result.stderr}"
     return None
 
 
