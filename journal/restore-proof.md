@@ -42,3 +42,12 @@ Limiting each timestamp to the host's clock was the first plan. A host that is 4
 
 ## Cost
 
+`experiments/backup-speed/compare_rsync.py --files 10000 --skip-rsync`, twice each and in turn, on 32 cores at a load average near 40. The differences are within the noise. Larger sources, and a restore from a stopped backup, were not measured.
+
+| Seconds | `36c0bc8c` | With the replay |
+|---|---|---|
+| First backup | 7.9; 6.0 | 6.9; 5.6 |
+| A change of 1%, three times in each run | 0.33 to 0.46 | 0.34 to 0.57 |
+| Restore | 8.0; 10.7 | 6.7; 8.5 |
+
+A restore waits up to 10 s for a host that lacks changes of the requesting device, and then warns.
