@@ -27,6 +27,7 @@ Each file records one design decision: the problem, every option with its number
 - [The web page: a million entries, and its load time](web-page.md)
 - [The web page: staying on entries while files arrive](web-page-position.md)
 - [When a phone's index exceeds its page cache](phone-paging.md)
+- [What a phone must not infer](phone-durable-facts.md)
 
 ## Routes and reads
 
@@ -47,11 +48,16 @@ Each file records one design decision: the problem, every option with its number
 - [Thread priorities](thread-priorities.md)
 - [Thumbnails: which decoder, and how it gets its input](thumbnails.md)
 - [Which failed reads the checker accepts](read-failures.md)
+- [Bypass links](bypass-links.md)
+- [One strength of copy](proved-copies.md)
 
 ## Managed volumes
 
 - [Backups](backups.md)
 - [Uploads](uploads.md)
+- [When a backup's versions expire](backup-expiry.md)
+- [Changes of a managed volume: races, refusals and order](managed-changes.md)
+- [What a restore can prove](restore-proof.md)
 
 ## Scanning and file identity
 
@@ -79,6 +85,10 @@ Each file records one design decision: the problem, every option with its number
 - [Which files are compared, and what proves separate storage](copy-evidence.md)
 - [Writes that change no timestamp](in-place-writes.md)
 - [Wrong matches that the disk could have told](identity-fixes.md)
+- [Matching in a bounded heap](bounded-matching.md)
+- [A marker is no proof of a disk](copied-markers.md)
+- [The identity and lifetime of an exclusion](exclusion-identity.md)
+- [Suggesting instead of matching](suggesting-instead-of-matching.md)
 
 ## The store, the index and the tree
 
@@ -119,6 +129,9 @@ Each file records one design decision: the problem, every option with its number
 - [Recovering at the speed of the link](recovery-speed.md)
 - [State transfer by stored chunks](state-transfer.md)
 - [What we keep from CouchDB and Bayou, and where we depart](replication-model.md)
+- [The orders of a replaced recovery key](orders-of-a-replaced-key.md)
+- [Settling a restore](settling-a-restore.md)
+- [What a stolen device can do before its retirement arrives](stolen-device-before-its-retirement.md)
 
 ## Tests, reviews and benchmarks
 
