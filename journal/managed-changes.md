@@ -28,4 +28,4 @@ Through a forwarding member on loopback, at a load of 91 to 126 on 32 cores, in 
 | A `PUT` that replaces, median of 60 | 63, 62, 52 ms | 170, 196, 198 ms |
 
 The confirmation's round trip was the first guess for the last row, and was wrong: in one run, a forwarded new file took 83 and 86 ms, and a replacement on the host itself 101 and 200 ms.
-On mergerfs, which has no exchange, a replacement took 222 and 247 ms. So the scanner probably waits after the exchange's notifications. That is not traced, and the scanner changed between these builds too.
+On mergerfs, which has no exchange, a replacement took 222 and 247 ms. The scanner waited after the exchange's notifications; [the fix](bugs/replacement-waited-for-pass-interval.md) removes most of that.

@@ -141,6 +141,11 @@ public final class PassScheduler implements Pass.PendingChanges {
     if (search != null) {
       return requestedCompletion;
     }
+    // An exchange is notified as a move of the replaced file, so this pass awaits a notified one.
+    context.watcher().flushNotifications();
+    if (paths.stream().anyMatch(dirtyPaths::isMoveSource)) {
+      dirtyPaths.allowExtraPass();
+    }
     Pass pass = openPass(Pass.Kind.RECORD);
     pass.addChanges(DirtyPaths.Changes.ofPaths(paths, context.environment().getMonotonicNanos()));
     return pass.completion;

@@ -228,6 +228,11 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
     return taken;
   }
 
+  /** Exempts one pass from {@link #PASS_INTERVAL_NANOS}, for a request that waits for it. */
+  public synchronized void allowExtraPass() {
+    nextPassNanos -= PASS_INTERVAL_NANOS;
+  }
+
   /** Makes no pass due within {@code delayNanos}. */
   public synchronized void postponePasses(long delayNanos) {
     long now = environment.getMonotonicNanos();
