@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class FormParts {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_HEADER_BYTES = 16 << 10;
+
+  /** Some Android apps give a text field the form's own type, without a boundary. */
   private static final Pattern FIELD_TYPE =
-      Pattern.compile("(?i)text/|application/(json|xml|x-www-form-urlencoded)");
+      Pattern.compile("(?i)text/|multipart/form-data|application/(json|xml|x-www-form-urlencoded)");
+
   private static final Pattern FILE_NAME = Pattern.compile("(?i);\\s*filename");
 
   private sealed interface Event {}
@@ -159,9 +162,13 @@ final class FormParts {
   /** Only a text field, or the empty part of a file input without a file, may be left out. */
   private void startUnnamedPart(HttpFields headers) throws IOException {
     String type = Objects.requireNonNullElse(headers.get("Content-Type"), "text/plain");
-    if (!isNested && type.toLowerCase(Locale.ROOT).startsWith("multipart/")) {
+    String boundary =
+        type.toLowerCase(Locale.ROOT).startsWith("multipart/")
+            ? MultiPart.extractBoundary(type)
+            : null;
+    if (!isNested && boundary != null) {
       VerifiedBodies.refuseCodings(headers::get);
-      nested = new FormParts(MultiPart.extractBoundary(type), new PartContent(), true);
+      nested = new FormParts(boundary, new PartContent(), true);
       return;
     }
     String disposition = String.valueOf(headers.get("Content-Disposition"));

@@ -272,6 +272,22 @@ class WebDavWriteTest extends UploadFixture {
   }
 
   @Test
+  void chunkedBodyNeedsItsExpectedLength() throws IOException {
+    for (int expectedLength : List.of(5, 3, 4)) {
+      try (Socket socket = nas.openSocket()) {
+        String request =
+            ("PUT %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n"
+                    + "X-Expected-Entity-Length: %d\r\n\r\n4\r\ntext\r\n0\r\n\r\n")
+                .formatted(getUrl("a"), nas.server().getToken(), expectedLength);
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+            .isEqualTo(expectedLength == 4 ? "HTTP/1.1 201" : "HTTP/1.1 400");
+      }
+    }
+    assertThat(disk.resolve("a")).hasContent("text");
+  }
+
+  @Test
   void formStoresTheFilesOfANestedPartAndRefusesContentWithoutAName() {
     for (String header : List.of("x=y\r\nContent-Type: image/jpeg", "filename=\"d/\"")) {
       assertThat(postForm(client, formatPart(header, "x"), formatPart("filename=a", "y")))
@@ -291,6 +307,19 @@ class WebDavWriteTest extends UploadFixture {
         .isEqualTo(200);
     assertThat(listNames(directory)).containsExactly("a", "b", "c");
     assertThat(disk.resolve("b")).hasContent("second");
+  }
+
+  @Test
+  void formSkipsATextFieldThatHasTheFormsTypeWithoutABoundary() {
+    String field = formatPart("x=y\r\nContent-Type: multipart/form-data; charset=utf-8", "text");
+    assertThat(postForm(client, field, formatPart("filename=a", "first"), field)).isEqualTo(200);
+    assertThat(listNames(directory)).containsExactly("a");
+    assertThat(
+            postForm(
+                client,
+                formatPart("x=y\r\nContent-Type: multipart/mixed", "text"),
+                formatPart("filename=b", "second")))
+        .isEqualTo(400);
   }
 
   @Test
