@@ -276,8 +276,18 @@ class WebDavWriteTest extends UploadFixture {
     for (int expectedLength : List.of(5, 3, 4)) {
       try (Socket socket = nas.openSocket()) {
         String request =
-            ("PUT %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n"
-                    + "X-Expected-Entity-Length: %d\r\n\r\n4\r\ntext\r\n0\r\n\r\n")
+            """
+            PUT %s HTTP/1.1\r
+            Host: localhost\r
+            Authorization: Bearer %s\r
+            Transfer-Encoding: chunked\r
+            X-Expected-Entity-Length: %d\r
+            \r
+            4\r
+            text\r
+            0\r
+            \r
+            """
                 .formatted(getUrl("a"), nas.server().getToken(), expectedLength);
         socket.getOutputStream().write(request.getBytes(UTF_8));
         assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
