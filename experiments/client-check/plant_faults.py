@@ -52,7 +52,7 @@ FAULTS = {
         "java.util.concurrent.locks.LockSupport.parkNanos(3_000_000_000L);"
         " throw reachability.createRefusal(file, ownerRefusal);", "away", "cut_off_hotel", "check_deadlines"),
     "acknowledge-upload-without-fsync": Fault(
-        "device/src/main/java/hometree/managed/StagedFile.java", "staging.syncFile(path.getName());", "",
+        "device/src/main/java/hometree/scan/disk/DirectoryHandle.java", "channel.force(true);", "channel.size();",
         "backup", "power_loss", "check_uploads"),
     "restore-newest-version": Fault(
         "device/src/main/java/hometree/backup/Span.java", "fromMillis <= millis && (millis < toMillis || isOpen())",
