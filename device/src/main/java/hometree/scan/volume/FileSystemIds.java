@@ -30,6 +30,14 @@ record FileSystemIds(KeyValueStore store, Id volume, VolumeFileSystem fileSystem
     return recorded != null && new ByteReader(recorded).readLong() == readId(VolumePath.ROOT, root);
   }
 
+  /** Returns whether {@code root} is on a FAT disk with another serial than the recorded one. */
+  boolean hasOtherSerial(FileStatus root) throws IOException {
+    return !root.hasChangeTime()
+        && store.get(createKey(VolumePath.ROOT)) != null
+        && readId(VolumePath.ROOT, root) != 0
+        && !hasRecordedSerial(root);
+  }
+
   /** {@code status} must have a unique identity, or be that of a root without a ctime. */
   void recordId(VolumePath path, FileStatus status) {
     try {

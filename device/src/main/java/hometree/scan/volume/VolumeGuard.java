@@ -294,7 +294,8 @@ public final class VolumeGuard {
       throws IOException {
     List<String> tags = fileSystem.listMarkerTags();
     String ownTag = attachment.volume().toString();
-    if (!tags.equals(List.of(ownTag)) && !isCopied(foreign, root)) {
+    if (mounts.hasOtherSerial(root)
+        || (!tags.equals(List.of(ownTag)) && !isCopied(foreign, root))) {
       return false;
     }
     boolean isMounted = mounts.isRecognised(VolumePath.ROOT, root);
@@ -308,7 +309,10 @@ public final class VolumeGuard {
                     snapshot, attachment.volume(), fileSystem, VolumePath.ROOT)
                 && isStillMounted(root));
     if (isRecognised && !isMounted && !hasSerial) {
-      // It may be an old copy, whose scan position was lost with the marker.
+      // An old copy has the tag and the sample too, and its scan position was lost with the marker.
+      if (!hasAllRecordedEntries(snapshot, Comparison.SIZE_AND_MTIME)) {
+        return false;
+      }
       mounts.getUnconfirmedDisks().addDisk(attachment.volume());
     }
     return isRecognised;

@@ -138,6 +138,11 @@ public final class VolumeMounts {
     return fileSystemIds.hasRecordedSerial(root);
   }
 
+  /** Returns whether {@code root} is on another FAT disk than was last recognised at the root. */
+  boolean hasOtherSerial(FileStatus root) throws IOException {
+    return fileSystemIds.hasOtherSerial(root);
+  }
+
   /** Notes that the disk at {@code path} holds the entries of {@code directory}. */
   public void markRecognised(Id directory, VolumePath path, FileStatus status) {
     if ((status.hasUniqueIdentity() || (path.isRoot() && !status.hasChangeTime()))

@@ -7,6 +7,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.MarkerDirectories;
 import hometree.scan.disk.MetadataFiles;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.io.InputStream;
@@ -168,12 +169,21 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
           : text.contains("\n" + INODE_KEY) || text.contains(IDENTITY_KEY);
     }
     if (!rootStatus.hasUniqueIdentity()) {
-      return isCopiedMarker(markerDirectory, content) && !isMarkerOnSameDisk(rootStatus);
+      return isCopiedMarker(markerDirectory, content)
+          && !isMarkerOnSameDisk(rootStatus)
+          && (text.contains(IDENTITY_KEY) || !mayRenumberInodes());
     }
     // Without birth times, the writer knew this disk only by the inode number.
     String inodeLine = formatInodeLine(markerDirectory);
     return !isMarkerOnSameDisk(rootStatus)
         && (text.contains(IDENTITY_KEY) || inodeLine.isEmpty() || !text.contains(inodeLine));
+  }
+
+  /** A pool or a share may assign new inode numbers at each mount, although it has ctimes. */
+  private boolean mayRenumberInodes() {
+    VolumeMount mount = listMounts().get(VolumePath.ROOT);
+    return mount != null
+        && (mount.kind() == VolumeMount.Kind.POOL || mount.kind() == VolumeMount.Kind.FOREIGN);
   }
 
   /** Returns the marker's line with the serial of the disk with {@code status}, or "". */
