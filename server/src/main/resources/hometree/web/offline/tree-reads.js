@@ -116,7 +116,8 @@ async function readFromDevice(manifest, operation, options) {
   if (operation === "search" && edits.length > 0) {
     const stored = await readLocally(operation, options).catch(() => null);
     if (stored) return Response.json(copyAvailability(null, await stored.json()));
-    await deliverEdits();
+    // A device that refuses writes still answers reads, and the background task reports the failure.
+    await deliverEdits().catch(() => null);
   }
   let response;
   try {
