@@ -2,13 +2,13 @@
 
 A laptop that is offline gives scan.pdf its first tag. Meanwhile the NAS's file is renamed and filed on another volume,
 and the next document is scanned to scan.pdf. Each step is scanned. Other edits then make the NAS compact its index.
-After the sync the tag is on the new scan.pdf, and not on the filed document. --control omits the other edits.
+After the sync the tag must be on the filed document, and never on the new scan.pdf. --control omits the other edits.
 
 Cause: a file without annotations leaves a bare tombstone, and its rename survives only in superseded rows, which a
-compaction removes. Source then takes the path of the laptop's anchor for the last one, and PathMatcher takes the file
-at that path for a save.
+compaction removes. PathMatcher took the file at the path of the laptop's anchor for a save. It no longer does, but the
+anchor does not identify the filed document either, so the tag is missing.
 """
-# Expected failure: the tag is on the unrelated
+# Expected failure: tag:paid lists [] instead of
 
 import shutil
 

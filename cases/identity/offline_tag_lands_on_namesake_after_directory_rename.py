@@ -7,7 +7,6 @@ new file instead of being listed as missing. With --control the tag reaches the 
 Cause: a file without annotations leaves a bare tombstone without a parent, so Source takes the directories of its last
 path from the laptop's anchor. PathMatcher finds the new directory there, and takes its file for a save.
 """
-# Expected failure: the tag is on the unrelated
 
 from core_support import IS_CONTROL, pause_sync
 from household import run_case, start_household, wait_for_convergence, wait_until

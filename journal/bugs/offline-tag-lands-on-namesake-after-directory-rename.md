@@ -6,6 +6,6 @@
 
 **Cause.** A bare tombstone has no parent, so `Source` takes the directories of its last path from the late anchor. `PathMatcher` finds the new directory there, and takes its file for a save.
 
-**Fix:** open.
+**Fix.** `Source` takes the directory from the last live revision and its ancestors, if their revisions show that the entry had the anchor's path before. Otherwise the anchor is the newer of the two, as on a restored device. `PathMatcher` finds the backup renames of ancestors by the same revision. Once a compaction has removed it, [nothing matches by path](compaction-gives-offline-tag-to-unrelated-file.md).
 
 **Test.** `cases/identity/offline_tag_lands_on_namesake_after_directory_rename.py`.

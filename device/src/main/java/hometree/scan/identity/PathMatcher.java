@@ -7,7 +7,6 @@ import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
-import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.RecordType;
@@ -51,6 +50,9 @@ final class PathMatcher {
     Candidate replacement = null;
     RecordTable table = snapshot.getTable();
     long vacatedMillis = source.getWinnerMillis();
+    List<FileName> observedNames =
+        ObservedPaths.listLastNames(snapshot, source.volume(), source.id());
+    boolean isPathObserved = observedNames.equals(source.path().getNames());
     int row = source.row();
     for (int index = source.path().getNames().size() - 1;
         replacement == null && index >= 0 && row != NONE;
@@ -65,7 +67,14 @@ final class PathMatcher {
           vacatedMillis = rename.timestampMillis();
         }
       }
-      row = snapshot.findRow(table.getParentRecord(row));
+      Revision last =
+          isPathObserved && table.isCompactTombstone(row)
+              ? EntryHistory.findLastObservation(table, row)
+              : null;
+      row =
+          last == null
+              ? snapshot.findRow(table.getParentRecord(row))
+              : snapshot.findRow(RecordKey.ofEntity(last.body().parent()));
     }
     // A bare tombstone retains no rename, but a late anchor has the name before it.
     Anchor anchor = Anchor.findStored(snapshot, source.id());
@@ -79,17 +88,17 @@ final class PathMatcher {
     if (replacement == null) {
       replacement = findReplacementAt(source, source.path().getNames(), source.getWinnerMillis());
     }
-    if (replacement == null) {
-      List<FileName> names = listObservedNames(source);
-      if (!names.isEmpty() && !names.equals(source.path().getNames())) {
-        replacement = findReplacementAt(source, names, source.getWinnerMillis());
-      }
+    // A restored device deletes a directory under the name that it had at the backup.
+    if (replacement == null && !observedNames.isEmpty() && !isPathObserved) {
+      replacement = findReplacementAt(source, observedNames, source.getWinnerMillis());
     }
     if (replacement == null && isPathTakenMuchLater(source)) {
       // The mtime of a still later file at the path could date it to the deletion.
       refusals.addRefusalOfAll(source);
     }
     if (replacement == null
+        // Once a compaction has left only a bare tombstone, the entry may have had any last path.
+        || EntryHistory.findLastObservation(table, source.row()) == null
         || Component.of(snapshot, source.id()).containsMember(replacement.getId())
         || refusals.hasRefusal(source, replacement)
         || Component.of(snapshot, source.id()).hasRejectedEdge()) {
@@ -123,28 +132,6 @@ final class PathMatcher {
             children.findDescendant(volumeRow, source.path().getNames()), RecordType.FILE);
     return holder != null
         && holder.history().getCreationMillis() > source.getWinnerMillis() + MOVE_WINDOW_MILLIS;
-  }
-
-  /**
-   * Returns the path by the last live revision of {@code source} and of each ancestor, or no names.
-   * A restored device deletes a directory under the name that it had at the backup.
-   */
-  private List<FileName> listObservedNames(Source source) {
-    List<FileName> names = new ArrayList<>();
-    Id entry = source.id();
-    while (!entry.equals(source.volume())) {
-      int row = snapshot.findRow(RecordKey.ofEntity(entry));
-      Revision last =
-          row == NONE ? null : EntryHistory.findLastObservation(snapshot.getTable(), row);
-      if (last == null
-          || !last.body().type().isDiskEntry()
-          || names.size() == VolumePath.MAX_DEPTH) {
-        return List.of();
-      }
-      names.add(new FileName(last.body().data()));
-      entry = last.body().parent();
-    }
-    return names.reversed();
   }
 
   /** Annotations that were first written under {@code backupName} are not for the former name. */
@@ -234,7 +221,7 @@ final class PathMatcher {
   private @Nullable Candidate findReplacementAt(
       Source source, List<FileName> names, long vacatedMillis) {
     int volumeRow = snapshot.findRow(RecordKey.ofEntity(source.volume()));
-    // A bare tombstone has no parent, so its path is the anchor's, which no rename updates.
+    // A bare tombstone has no parent, so its path may be the anchor's, which no rename updates.
     int row =
         source.history().revisions().getFirst().body().isCompactTombstone()
             ? children.findDescendantAcrossRenames(volumeRow, names)

@@ -72,7 +72,11 @@ record Source(
       last = null;
     }
     if (last != null && new FileName(last.body().data()).isValid()) {
-      path = path.getParent().resolve(new FileName(last.body().data()));
+      VolumePath directory =
+          table.isCompactTombstone(row)
+              ? findLastDirectory(snapshot, id, anchor.getVolume(), path)
+              : path.getParent();
+      path = directory.resolve(new FileName(last.body().data()));
     }
     long identity = context.disks().findIdentity(id);
     String digest =
@@ -98,6 +102,22 @@ record Source(
             ? deletionMillis
             : computeLocalDeletionMillis(context, history.revisions().getFirst()),
         !snapshot.isLive(row) && isSkewConfirmed(context, history.revisions().getFirst()));
+  }
+
+  /**
+   * Returns the directory of the last observation if the entry was at {@code anchorPath} before.
+   * Otherwise the anchor is the newer of the two, as on a restored device.
+   */
+  private static VolumePath findLastDirectory(
+      ReplicaSnapshot snapshot, Id id, Id volume, VolumePath anchorPath) {
+    List<FileName> names = ObservedPaths.listLastNames(snapshot, volume, id);
+    if (names.isEmpty()
+        || names.equals(anchorPath.getNames())
+        || !names.stream().allMatch(FileName::isValid)
+        || !ObservedPaths.hadPath(snapshot, volume, id, anchorPath)) {
+      return anchorPath.getParent();
+    }
+    return VolumePath.ofSuffix(names, 0).getParent();
   }
 
   private static boolean isSkewConfirmed(MatchContext context, Revision deletion) {
