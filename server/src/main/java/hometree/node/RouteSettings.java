@@ -10,6 +10,7 @@ import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordState;
 import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.transport.Transport;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -120,8 +122,7 @@ public final class RouteSettings {
     replica.write(transaction -> {
       Map<String, RelayUrl> relays = readRelays(transaction.getSnapshot());
       // A URL whose token the household has never had stands for its relay.
-      boolean isToken =
-          url != null && transaction.findState(RecordKey.ofHousehold(getTokenField(url))) != null;
+      boolean isToken = url != null && hasHadToken(transaction.getSnapshot(), url);
       relays
           .values()
           .removeIf(relay ->
@@ -191,6 +192,15 @@ public final class RouteSettings {
 
   private static String getTokenField(RelayUrl relay) {
     return getField(relay) + ":" + relay.token().computeFingerprint();
+  }
+
+  /** Version 0.4.0 wrote no field for a token, so one that it replaced is only in the history. */
+  private static boolean hasHadToken(ReplicaSnapshot snapshot, RelayUrl url) {
+    return Stream.of(getTokenField(url), getField(url))
+        .flatMap(field -> Stream.ofNullable(snapshot.findState(RecordKey.ofHousehold(field))))
+        .flatMap(RecordState::streamRevisions)
+        .flatMap(revision -> parseRelay(revision.body().decodeText()).stream())
+        .anyMatch(earlier -> hasSameToken(earlier, url));
   }
 
   private static boolean hasSameToken(RelayUrl first, RelayUrl second) {

@@ -7,8 +7,11 @@ import static hometree.node.TestHousehold.writeMarker;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Body;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.VersionVector;
 import hometree.relay.RelayHome;
 import hometree.relay.RelayLimits;
@@ -105,6 +108,26 @@ class RelayedHouseholdTest {
         () -> nas.getRouteSettings().removeRelay(first.encode()));
     waitUntil("the laptop has one URL", () -> listUrls(laptop).equals(List.of(second)));
     assertSyncs(laptop);
+  }
+
+  @Test
+  void removalOfAUrlThatTheReleaseReplacedKeepsTheCurrentOne() throws IOException {
+    RelayUrl first = startRelay("relay", false);
+    RelayUrl second = new RelayHome(root.resolve("relay")).createInvitation(first.address());
+    RecordKey key = RecordKey.ofHousehold(Fields.RELAY_PREFIX + first.key());
+    for (RelayUrl url : List.of(first, second)) {
+      nas.getReplica()
+          .write(transaction -> transaction.putResolved(key, Body.ofText(url.encode())));
+    }
+
+    assertRefused(
+        ErrorCode.NOT_FOUND,
+        "no such relay",
+        () -> nas.getRouteSettings().removeRelay(first.encode()));
+    waitUntil("the current URL remains", () -> listUrls(nas).equals(List.of(second)));
+
+    nas.getRouteSettings().removeRelay(second.encode());
+    waitUntil("no URL remains", () -> listUrls(nas).isEmpty());
   }
 
   @Test
