@@ -11,7 +11,7 @@ Six scripts showed an exclusion that followed the wrong directory, or none. Its 
 | Answer | Evidence | The directory is |
 |---|---|---|
 | Same | A unique inode; an inode number with its generation; without birth times, most sampled files, or a stable number and one file | Excluded |
-| Possible | With birth times, most sampled files with their mtimes; a number of a FAT mount that few or no files confirm | Excluded, unless the tree lists it with its files |
+| Possible | With birth times, most sampled files with their mtimes; a number of a FAT mount that few or no files confirm | Excluded, unless the tree lists it with its files, or lists a sampled file's inode |
 | Different | Anything else | Shared |
 
 | Rejected | Why |

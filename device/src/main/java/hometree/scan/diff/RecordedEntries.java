@@ -12,6 +12,7 @@ import hometree.scan.record.Records;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the questions of the ignore rules from the newest snapshot. */
@@ -26,12 +27,28 @@ record RecordedEntries(ScanContext context) implements SharedEntries {
   }
 
   @Override
-  public boolean listsDirectory(VolumePath path) {
+  public boolean listsDirectory(VolumePath path, FileStatus status) {
     ReplicaSnapshot snapshot = context.getSnapshot();
-    Id directory = findDirectory(snapshot, path);
-    if (directory == null) {
-      return false;
-    }
+    return Stream.concat(
+            Stream.ofNullable(findDirectory(snapshot, path)), streamRecords(snapshot, status))
+        .anyMatch(directory -> hasRecordedEntries(snapshot, directory, path));
+  }
+
+  @Override
+  public boolean listsInode(VolumePath path) {
+    FileStatus status = context.fileSystem().tryReadStatus(path);
+    return status != null && streamRecords(context.getSnapshot(), status).findAny().isPresent();
+  }
+
+  /** Returns the live records of an inode. A number that may have been reused has none. */
+  private Stream<Id> streamRecords(ReplicaSnapshot snapshot, FileStatus status) {
+    return status.hasUniqueIdentity()
+        ? context.baselines().findByIdentity(status.identity()).stream()
+            .filter(id -> !Records.isDeleted(snapshot, id))
+        : Stream.empty();
+  }
+
+  private boolean hasRecordedEntries(ReplicaSnapshot snapshot, Id directory, VolumePath path) {
     IntList rows = Records.listChildRows(snapshot, directory);
     return rows.isEmpty()
         ? isEmptyOnDisk(path)

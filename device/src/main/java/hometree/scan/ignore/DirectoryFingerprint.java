@@ -169,6 +169,11 @@ record DirectoryFingerprint(
         && StoredPaths.hasStoredSpelling(fileSystem, path.getParent());
   }
 
+  /** Returns the paths that the sampled files would have below {@code directory}. */
+  Stream<VolumePath> streamSampledPaths(VolumePath directory) {
+    return sample.stream().map(file -> resolvePath(directory, file.relativePath));
+  }
+
   static VolumePath readPath(ByteReader reader) {
     return VolumePath.ofSuffix(reader.readList(source -> new FileName(source.readBytes())), 0);
   }

@@ -264,7 +264,7 @@ public final class ExclusionList {
         boolean isTarget =
             isAtPath
                 || match == Match.SAME
-                || (match == Match.POSSIBLE && !shared.listsDirectory(path));
+                || (status != null && match == Match.POSSIBLE && !isShared(target, path, status));
         if (status != null && status.isDirectory() && isTarget) {
           boolean isSame =
               match == Match.SAME
@@ -276,6 +276,14 @@ public final class ExclusionList {
         isExcluded |= isTarget;
       }
       return isExcluded;
+    }
+
+    /**
+     * Returns whether the tree already has the directory, or the files that resemble a target's.
+     */
+    private boolean isShared(Target target, VolumePath path, FileStatus status) {
+      return shared.listsDirectory(path, status)
+          || target.fingerprint.streamSampledPaths(path).anyMatch(shared::listsInode);
     }
 
     /** Returns whether the new directory {@code path} may be where a target is being moved to. */

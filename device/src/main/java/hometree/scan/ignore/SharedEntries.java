@@ -8,8 +8,14 @@ public interface SharedEntries {
   /** Returns whether no entry is listed, as before the volume's first scan. */
   boolean isEmpty();
 
-  /** Returns whether the tree lists a directory at {@code path} that has the disk's entries. */
-  boolean listsDirectory(VolumePath path);
+  /**
+   * Returns whether the tree lists the directory at {@code path} with the disk's entries, there or
+   * at the path that it had before a rename.
+   */
+  boolean listsDirectory(VolumePath path, FileStatus status);
+
+  /** Returns whether the tree lists, at any path, the inode that is now at {@code path}. */
+  boolean listsInode(VolumePath path);
 
   /** Returns whether the tree has a directory at {@code path}, or with the same inode. */
   boolean hasRecord(VolumePath path, FileStatus status);
