@@ -102,6 +102,22 @@ class PinRetentionTest extends CopyTestBase {
   }
 
   @Test
+  void versionThatWasServedAheadOfTheTreeIsNotCopiedFromTheListedOne() {
+    Id file = pinFolderAndDisconnect();
+    laptop.setConnected(true);
+    phone.volume.createFile("copy.txt", BYTES); // Only a file that is compared has a fingerprint.
+    runRound();
+    runRound();
+    byte[] savedBytes = createBytes(2, BYTES.length);
+    nas.volume.saveFile(file, savedBytes);
+    laptop.openFile(file).close();
+
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+
+    assertThat(laptop.readFile(file)).isEqualTo(savedBytes);
+  }
+
+  @Test
   void folderThatListsAnotherCopyKeepsTheBytes() {
     publishFile("a.pdf", BYTES);
     Id copy = phone.volume.createFile("a.pdf", BYTES);

@@ -39,10 +39,16 @@ final class RetainedContent {
     digests.keySet().retainAll(keys);
   }
 
-  /** Pins {@code target}, which {@code snapshot} lists, if an entry has its bytes. */
+  /**
+   * Pins {@code target} if an entry has its bytes. That is unknown for a version that was served
+   * ahead of {@code snapshot}, whose fingerprint describes the listed one.
+   */
   boolean tryCopyPinned(ReplicaSnapshot snapshot, ContentKey target) {
-    Fingerprint expected =
-        Fingerprint.findCurrent(snapshot, snapshot.findRow(RecordKey.ofEntity(target.file())));
+    int row = snapshot.findRow(RecordKey.ofEntity(target.file()));
+    if (!snapshot.getTable().readWinner(row).contentVersion().equals(target.version())) {
+      return false;
+    }
+    Fingerprint expected = Fingerprint.findCurrent(snapshot, row);
     if (expected == null || !expected.hasDigest()) {
       return false;
     }
