@@ -6,7 +6,7 @@
 
 **Cause.** The response had fitted into the socket buffers. After a finished response only one range was refused, and none after 10 minutes.
 
-**Fix.** A finished download is remembered like an unfinished one. Each request for the rest of another version, from inside it, is refused until that program has requested the new version from byte 0. That also covers `wget -c` of a file that has changed days later.
+**Fix.** A finished download is remembered like an unfinished one. Each open-ended range of another version, from inside it, is refused until that program has requested the new version from byte 0. That also covers `wget -c` of a file that has changed days later.
 
 **Cost.** A program that has downloaded an earlier version, and wants only the end of the new one, must send `If-Range` or bound its range.
 

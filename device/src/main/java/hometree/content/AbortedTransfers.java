@@ -44,6 +44,7 @@ public final class AbortedTransfers {
    * @param target the path or ID in the URL. A path can resolve to another file later
    * @param revision the revision that the response would have
    * @param endPosition the position after the last requested byte
+   * @param isOpenEnded whether the range has a first position and no last one, as in a resumption
    */
   public record Request(
       String userAgent,
@@ -51,7 +52,8 @@ public final class AbortedTransfers {
       Revision revision,
       long startPosition,
       long endPosition,
-      boolean hasRange) {
+      boolean hasRange,
+      boolean isOpenEnded) {
     private Source getSource() {
       return new Source(
           userAgent.hashCode(),
@@ -146,7 +148,7 @@ public final class AbortedTransfers {
     private boolean mayBeResumedBy(Request request) {
       return canResumeAt(request.startPosition())
           || (!isSuperseded
-              && request.endPosition() == request.revision().body().size()
+              && request.isOpenEnded()
               && hasSentBytesBefore(request.startPosition()));
     }
 
@@ -195,7 +197,10 @@ public final class AbortedTransfers {
     }
     boolean isDownload =
         !request.hasRange()
-            || transfers.stream().anyMatch(each -> each.isDownloadResumedAt(source, position));
+            || transfers.stream()
+                .anyMatch(each ->
+                    (request.isOpenEnded() || !each.isFinished)
+                        && each.isDownloadResumedAt(source, position));
     Transfer transfer = new Transfer(source, position, isDownload);
     transfer.isRunning = true;
     saveTransfer(transfer, request.endPosition());
@@ -228,9 +233,9 @@ public final class AbortedTransfers {
 
   /**
    * Returns false if the client may combine the response with bytes of another version. A range
-   * inside an unfinished response is refused each time, and so is the rest of the file from inside
-   * a download. Any other is refused once, because it can be either the next part of a download or
-   * an unrelated read.
+   * inside an unfinished response is refused each time, and so is an open-ended one from inside a
+   * download. Any other is refused once, because it can be either the next part of a download or an
+   * unrelated read.
    */
   public synchronized boolean tryAdmitRequest(Request request) {
     long nowMillis = wallClockMillis.getAsLong();

@@ -100,7 +100,8 @@ class AbortedTransfersTest extends ContentTestBase {
   @Test
   void previewOfTheFirstBytesIsRepeatedAfterAChange() {
     transfers.finishTransfer(
-        transfers.startTransfer(new Request("curl", "/film", oldRevision, 0, 100, true)), false);
+        transfers.startTransfer(new Request("curl", "/film", oldRevision, 0, 100, true, false)),
+        false);
 
     assertThat(isRefused("curl", newRevision, 0, 100)).isFalse();
   }
@@ -108,7 +109,7 @@ class AbortedTransfersTest extends ContentTestBase {
   @Test
   void finishedResponsesEvictNoUnfinishedDownload() {
     transfers.abortTransfer(startTransfer(oldRevision, 0, false), 500);
-    Request request = new Request("other", "/film", newRevision, 0, FILE_BYTES, false);
+    Request request = new Request("other", "/film", newRevision, 0, FILE_BYTES, false, false);
     for (int index = 0; index < 1100; index++) {
       transfers.finishTransfer(transfers.startTransfer(request), true);
     }
@@ -145,6 +146,27 @@ class AbortedTransfersTest extends ContentTestBase {
     assertThat(isRefused("curl", newRevision, 500, 600)).isFalse();
   }
 
+  /** It can arrive before the first part, which supersedes the finished download. */
+  @Test
+  void lastPartOfAParallelDownloadIsNoResumptionOfAFinishedOne() {
+    transfers.finishTransfer(startTransfer(oldRevision, 0, false), true);
+    passRetention();
+    Request lastPart = new Request("curl", "/film", newRevision, 500, FILE_BYTES, true, false);
+
+    assertThat(transfers.tryAdmitRequest(lastPart)).isTrue();
+    assertThat(isRefused(500)).isTrue();
+  }
+
+  @Test
+  void abortedPartAfterAFinishedDownloadIsForgottenAsAPlayersRangeIs() {
+    transfers.finishTransfer(startTransfer(oldRevision, 0, false), true);
+    Request part = new Request("curl", "/film", oldRevision, 100, 600, true, false);
+    transfers.abortTransfer(transfers.startTransfer(part), 550);
+    passRetention();
+
+    assertThat(isRefused("curl", newRevision, 500, 600)).isFalse();
+  }
+
   @Test
   void rangeOfAnEvictedDownloadIsANewRead() {
     transfers.abortTransfer(startTransfer(oldRevision, 0, false), 500);
@@ -163,7 +185,8 @@ class AbortedTransfersTest extends ContentTestBase {
   }
 
   private void abortResponses(String userAgent, boolean hasRange, int count) {
-    Request request = new Request(userAgent, "/film", oldRevision, 0, FILE_BYTES, hasRange);
+    Request request =
+        new Request(userAgent, "/film", oldRevision, 0, FILE_BYTES, hasRange, hasRange);
     for (int index = 0; index < count; index++) {
       transfers.abortTransfer(transfers.startTransfer(request), 1);
       nowMillis++;
@@ -172,7 +195,7 @@ class AbortedTransfersTest extends ContentTestBase {
 
   private Transfer startTransfer(Revision revision, long position, boolean hasRange) {
     return transfers.startTransfer(
-        new Request("curl", "/film", revision, position, FILE_BYTES, hasRange));
+        new Request("curl", "/film", revision, position, FILE_BYTES, hasRange, hasRange));
   }
 
   private boolean isRefused(long position) {
@@ -182,7 +205,14 @@ class AbortedTransfersTest extends ContentTestBase {
   private boolean isRefused(
       String userAgent, Revision revision, long startPosition, long endPosition) {
     return !transfers.tryAdmitRequest(
-        new Request(userAgent, "/film", revision, startPosition, endPosition, true));
+        new Request(
+            userAgent,
+            "/film",
+            revision,
+            startPosition,
+            endPosition,
+            true,
+            endPosition == FILE_BYTES));
   }
 
   private void passRetention() {

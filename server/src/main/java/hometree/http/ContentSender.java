@@ -289,7 +289,8 @@ public final class ContentSender {
         revision,
         range == null ? 0 : range.resolveStart(revision.body().size()),
         positions == null ? revision.body().size() : positions.last() + 1,
-        /* hasRange= */ range != null);
+        /* hasRange= */ range != null,
+        /* isOpenEnded= */ range != null && range.isOpenEnded());
   }
 
   /** A client that resumes with this header would otherwise splice two versions. */

@@ -28,6 +28,10 @@ record RequestedRange(long first, long last) {
     return first > last ? null : new RequestedRange(first, last);
   }
 
+  boolean isOpenEnded() {
+    return first != SUFFIX && last == Long.MAX_VALUE;
+  }
+
   /** Returns whether this is a suffix of an empty file: satisfiable, but not expressible as 206. */
   boolean selectsEmptyFile(long size) {
     return size == 0 && first == SUFFIX && last > 0;
