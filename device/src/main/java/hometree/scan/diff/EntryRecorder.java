@@ -67,7 +67,8 @@ public final class EntryRecorder {
     if (winner == null
         || baseline == null
         || !baseline.isBoundTo(winner.id())
-        || !baseline.hasFlag(UNVERIFIED)) {
+        || !baseline.hasFlag(UNVERIFIED)
+        || isAbsent(context, file)) {
       return;
     }
     Body old = winner.body();
@@ -85,6 +86,16 @@ public final class EntryRecorder {
     Baseline verified =
         baseline.withoutFlag(UNVERIFIED).withFlag(mayHoldDate ? NEEDS_CAPTURE_DATE : 0);
     context.batch().reviseRecord(file, renewed, verified);
+  }
+
+  /** A new content version of an absent file would have no bytes, and outdate its backup. */
+  private static boolean isAbsent(ScanContext context, Id file) {
+    Records.Location location = Records.findLocation(context.getSnapshot(), file);
+    try {
+      return location != null && context.fileSystem().readStatus(location.path()) == null;
+    } catch (IOException e) {
+      return false; // A file that cannot be examined may have been written.
+    }
   }
 
   /** Marks those of {@code files} as verified that still have the baseline they were hashed at. */
