@@ -8,7 +8,7 @@ In the next round `rotated24` came back from the trash, and the oracle reported 
 **Cause.** The oracle. No link was lost: `AssumedSaves` found the old inode and gave the ID, with the link, back to the file for which the link was made, as the [manual](../../docs/matching.md#when-the-disk-does-not-tell) says.
 The oracle requires an annotation on every entry that has shown it at the end of a round, so it required the link on the unrelated file too.
 
-**Fix.** If the edited file was not listed in the last round, is listed again, and has the ID that another file had then, the oracle requires the annotation on the edited file in place of that other one.
+**Fix.** If the edited file was not listed in the last round, is listed again, and has the ID that a file with other content had then, the oracle requires the annotation on the edited file in place of that other one.
 Keeping it on both, as a change of the product, would leave it on an unrelated file.
 
 **Cost.** None.

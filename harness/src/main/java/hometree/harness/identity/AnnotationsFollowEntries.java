@@ -2,6 +2,7 @@ package hometree.harness.identity;
 
 import hometree.harness.identity.DeviceState.Leaf;
 import hometree.harness.identity.DeviceState.ListedEntry;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,13 +47,18 @@ record AnnotationsFollowEntries(FileModel model, AnnotationLog log) implements I
 
   /**
    * Returns the entry that must show {@code write} for {@code carrier}. That is the write's target
-   * if it has returned, as from the trash, and has taken its ID back from the carrier.
+   * if it has returned, as from the trash, and has taken its ID back from a file with other
+   * content.
    */
   private static @Nullable ListedEntry findExpectedEntry(
       AnnotationWrite write, LogicalEntry carrier, DeviceState state) {
     ListedEntry target =
         write.target.isListed() ? state.findLiveEntry(write.target.getPath()) : null;
-    return target != null && target.id().equals(write.idsOfSubstitutes.get(carrier))
+    return target != null
+            && target.id().equals(write.idsOfSubstitutes.get(carrier))
+            && !carrier.isDirectory()
+            && !write.target.isDirectory()
+            && !Arrays.equals(carrier.getStorage().bytes, write.target.getStorage().bytes)
         ? target
         : state.findLiveEntry(carrier.getPath());
   }
