@@ -11,7 +11,6 @@ unchanged.
 Cause (read in the code): SessionGate.detectRollback stores any client's token as a proven loss. Version 0.4.0 ignored
 tokens once it had met a peer, and stored nothing.
 """
-# Expected failure: expected the owner's listing
 
 import base64
 import io

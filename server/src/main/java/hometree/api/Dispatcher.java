@@ -109,7 +109,10 @@ final class Dispatcher extends Handler.Abstract {
       routePath = route.path();
       Grant grant = authorizeRequest(request, route);
       if (route.requiredRole() != Route.Role.ANONYMOUS) {
-        sessions.detectRollback(requestToken);
+        // A token is not authenticated, so that of a paired client cannot overrule a peer.
+        if (grant.equals(Grant.OWNER) || !replica.getRollbackStatus().isKnown()) {
+          sessions.detectRollback(requestToken);
+        }
         session =
             () -> sessions.issueToken(requestToken, ContentSender.findServedRevision(response));
         callback = discardBodyBefore(completion, request, MAX_AUTHORIZED_DISCARD_BYTES);
