@@ -135,6 +135,7 @@ Each file records one design decision: the problem, every option with its number
 
 ## Tests, reviews and benchmarks
 
+- [What the fixes of 0.5.0 cost together](cost-of-the-fixes-in-0.5.md)
 - [hometree against Syncthing 1.30.0 and CouchDB 3.3.1](peer-comparison.md)
 - [Independent review](independent-review.md)
 - [Intermittent test failures](test-stability.md)
