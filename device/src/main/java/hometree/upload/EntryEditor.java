@@ -2,6 +2,7 @@ package hometree.upload;
 
 import hometree.managed.ChangeGuard;
 import hometree.managed.FileChange;
+import hometree.managed.ManagedDirectory;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -84,7 +85,7 @@ final class EntryEditor {
             requireAttributes(VolumePath.ROOT),
             null);
     try (Quotas.Reservation _ = existing == null ? reserveDirectory(path, path) : null) {
-      host.disk().applyAllOrNone(List.of(new FileChange.CreateDirectory(path)), guard);
+      applyChanges(List.of(new FileChange.CreateDirectory(path)), guard);
       return recordChanges(List.of(expectation));
     }
   }
@@ -94,7 +95,7 @@ final class EntryEditor {
     guard.requireVersion(records, path, deletion.requiredVersion());
     Revision entry = requireSource(path);
     String version = versions.createId();
-    host.disk().applyAllOrNone(List.of(createRemoval(path, version)), guard);
+    applyChanges(List.of(createRemoval(path, version)), guard);
     finishVersion(version, path, entry.body().type() == RecordType.DIRECTORY);
     return recordChanges(List.of(expectAbsence(path)));
   }
@@ -126,7 +127,7 @@ final class EntryEditor {
     Revision entry = requireEntry(from);
     String sha256 = entry.body().type() == RecordType.FILE ? host.findVerifiedDigest(entry) : null;
     Expectation expectation = expectEntry(Status.CREATED, to, requireAttributes(from), sha256);
-    host.disk().applyAllOrNone(List.of(new FileChange.Move(from, to, null)), guard);
+    applyChanges(List.of(new FileChange.Move(from, to, null)), guard);
     return recordChanges(List.of(expectation, expectAbsence(from)));
   }
 
@@ -198,15 +199,14 @@ final class EntryEditor {
       expectations.add(
           expectEntry(Status.CREATED, path, requireAttributes(source), host.hashFile(source)));
     }
-    host.disk()
-        .applyAllOrNone(
-            moves,
-            new ChangeGuard() {
-              @Override
-              public void checkBefore(FileChange change) {
-                guard.requireConnected();
-              }
-            });
+    applyChanges(
+        moves,
+        new ChangeGuard() {
+          @Override
+          public void checkBefore(FileChange change) {
+            guard.requireConnected();
+          }
+        });
     versions.deleteEmptyDirectories(restoration.version(), restoration.path());
     // A deleted directory has also taken its unlisted files along, which get no record.
     for (Expectation expectation : expectations) {
@@ -311,7 +311,7 @@ final class EntryEditor {
   private void replaceTarget(Target target, List<FileChange> changes) {
     String version = target.version();
     if (version == null || !target.needsRemoval()) {
-      host.disk().applyAllOrNone(changes, guard);
+      applyChanges(changes, guard);
     } else {
       guard.checkBefore(changes.getFirst());
       applyAfterRemoval(createRemoval(target.path(), version), changes);
@@ -339,15 +339,31 @@ final class EntryEditor {
             }
           }
         };
+    applyChanges(Stream.concat(Stream.of(removal), changes.stream()).toList(), recordingGuard);
+  }
+
+  /**
+   * Applies all of {@code changes} or none. The scanner may have recorded a state between a change
+   * and its reversal, so a refusal waits until it has examined their paths again.
+   */
+  private void applyChanges(List<FileChange> changes, ChangeGuard changeGuard) {
     try {
-      host.disk()
-          .applyAllOrNone(
-              Stream.concat(Stream.of(removal), changes.stream()).toList(), recordingGuard);
-    } catch (HometreeException e) {
-      if (absence.reply().isDone()) {
-        host.volumes().recordPaths(host.volume(), List.of(removal.source()));
+      host.disk().applyAllOrNone(changes, changeGuard);
+    } catch (HometreeException refusal) {
+      List<VolumePath> paths =
+          changes.stream()
+              .flatMap(change ->
+                  change instanceof FileChange.Move move
+                      ? Stream.of(move.source(), move.path())
+                      : Stream.of(change.path()))
+              .filter(path -> !UploadPaths.isAtOrBelow(path, ManagedDirectory.METADATA))
+              .toList();
+      try {
+        host.volumes().recordPaths(host.volume(), paths);
+      } catch (HometreeException scanFailure) {
+        refusal.addSuppressed(scanFailure);
       }
-      throw e;
+      throw refusal;
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.scan.disk.VolumePath;
+import hometree.testing.KnownIssues;
 import hometree.upload.FaultyDisk.Features;
 import hometree.upload.Operation.OnConflict;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,6 +31,7 @@ class DiskFailureTest extends HostedVolumeFixture {
   private static final String OLD_ID = "20190714T120000.000Z";
   private static final String OLD = ".hometree/versions/" + OLD_ID + "/";
   private static final String NEW = ".hometree/versions/NEW/";
+  private static final String MOVE_ONTO_FILE = "move onto a file";
   private static final String ABSENT = "(absent)";
 
   /** The only content that an operation may destroy. */
@@ -87,7 +90,7 @@ class DiskFailureTest extends HostedVolumeFixture {
                 "addition", createWrite("n/m", OnConflict.ADD_SUFFIX, Id.NONE), "n/m", UPLOADED),
             new Scenario("replacement", createReplacement("a"), "a", UPLOADED, NEW + "a", "first"),
             new Scenario(
-                "move onto a file",
+                MOVE_ONTO_FILE,
                 createMove("a", "b"),
                 "a",
                 ABSENT,
@@ -173,6 +176,9 @@ class DiskFailureTest extends HostedVolumeFixture {
   @MethodSource("listScenarios")
   void eachDiskCallFailsAndThePowerIsLost(Scenario scenario) throws IOException {
     disk.features = scenario.features();
+    // The next test shows it.
+    boolean hasKnownIssue =
+        scenario.name().equals(MOVE_ONTO_FILE) && scenario.features() != Features.RENAME_MODES;
     for (boolean isLasting : List.of(false, true)) {
       resetVolume(INITIAL_FILES);
       Map<String, String> initial = normalizeState(disk.readSyncedState());
@@ -189,7 +195,7 @@ class DiskFailureTest extends HostedVolumeFixture {
           journaled.remove("same (2)", UPLOADED);
           synced.remove("same (2)", UPLOADED);
         }
-        if (refusal != null && !isLasting && scenario.isAtomic()) {
+        if (refusal != null && !isLasting && scenario.isAtomic() && !hasKnownIssue) {
           assertThat(listRecordIds()).as(description).isEqualTo(recordIds);
         }
         if (refusal == null || (!isLasting && scenario.isAtomic())) {
@@ -213,6 +219,29 @@ class DiskFailureTest extends HostedVolumeFixture {
     }
   }
 
+  @Test
+  void refusedMoveOntoAFileKeepsBothIdsWithoutAnExchange() throws IOException {
+    disk.features = Features.NONE;
+    Scenario scenario = new Scenario(MOVE_ONTO_FILE, createMove("a", "b"));
+    List<String> callsThatChangedIds = new ArrayList<>();
+    for (int callIndex = 0; callsThatChangedIds.isEmpty(); callIndex++) {
+      resetVolume(INITIAL_FILES);
+      List<String> failedCalls = new ArrayList<>();
+      List<Optional<Id>> recordIds = listRecordIds();
+      HometreeException refusal =
+          executeWithFailure(scenario, callIndex, /* isLasting= */ false, failedCalls);
+      if (failedCalls.isEmpty()) {
+        break;
+      }
+      if (refusal != null && !recordIds.equals(listRecordIds())) {
+        callsThatChangedIds.addAll(failedCalls);
+      }
+    }
+
+    KnownIssues.expectFailure(
+        "IDs have changed", () -> assertThat(callsThatChangedIds).as("IDs have changed").isEmpty());
+  }
+
   private @Nullable HometreeException executeWithFailure(
       Scenario scenario, int callIndex, boolean isLasting, List<String> failedCalls) {
     AtomicInteger callCount = new AtomicInteger();
@@ -221,6 +250,10 @@ class DiskFailureTest extends HostedVolumeFixture {
           int index = callCount.getAndIncrement();
           if (index == callIndex || (isLasting && index > callIndex)) {
             failedCalls.add(name);
+            if (!isLasting) {
+              // The worst moment for a scan is just before the reversal.
+              host.volumes().rescanAll();
+            }
             throw new IOException("Input/output error");
           }
         };
