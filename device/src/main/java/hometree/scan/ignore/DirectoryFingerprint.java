@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -169,9 +170,13 @@ record DirectoryFingerprint(
         && StoredPaths.hasStoredSpelling(fileSystem, path.getParent());
   }
 
-  /** Returns the paths that the sampled files would have below {@code directory}. */
-  Stream<VolumePath> streamSampledPaths(VolumePath directory) {
-    return sample.stream().map(file -> resolvePath(directory, file.relativePath));
+  /** Tests the paths that the sampled files would have below {@code directory}. */
+  boolean matchesMostSampledPaths(VolumePath directory, Predicate<VolumePath> pathTest) {
+    return sample.stream()
+            .map(file -> resolvePath(directory, file.relativePath))
+            .filter(pathTest)
+            .count()
+        > sample.size() / 2;
   }
 
   static VolumePath readPath(ByteReader reader) {

@@ -279,11 +279,11 @@ public final class ExclusionList {
     }
 
     /**
-     * Returns whether the tree already has the directory, or the files that resemble a target's.
+     * Returns whether the tree already has the directory, or most files that resemble a target's.
      */
     private boolean isShared(Target target, VolumePath path, FileStatus status) {
       return shared.listsDirectory(path, status)
-          || target.fingerprint.streamSampledPaths(path).anyMatch(shared::listsInode);
+          || target.fingerprint.matchesMostSampledPaths(path, shared::listsInode);
     }
 
     /** Returns whether the new directory {@code path} may be where a target is being moved to. */
