@@ -210,7 +210,11 @@ class UpgradeScenario:
     def check_backup(self):
         if self.backup_time:
             output_directory = self.root / "restored"
-            self.laptop.run_cli("backup", "restore", f"{DOCS}/tax", output_directory, "--before", self.backup_time)
+            arguments = "backup", "restore", f"{DOCS}/tax", output_directory, "--before", self.backup_time
+            result = self.laptop.run_cli(*arguments, check=False)
+            # A catalog of 0.4.0 cannot prove that it has missed no change.
+            expected_status = 3 if "an earlier hometree recorded that time" in result.stderr else 0
+            self.check_equal(f"the status of the restore, with {result.stderr!r}", result.returncode, expected_status)
             restored = {path.name: path.read_text() for path in output_directory.iterdir()}
             self.check_equal("the restored files", restored, {"a.txt": "docs tax/a", "b.txt": "docs tax/b"})
 
@@ -311,11 +315,21 @@ class UpgradeScenario:
         nas.edit_entry(f"{TRAVEL}/on-nas.txt", add_tags=["nas"])
         self.scan_drive(nas)
         self.move_drive(desktop)
-        self.scan_drive(desktop)
-        desktop.edit_entry(f"{TRAVEL}/on-nas.txt", add_tags=["desktop"])
+        # From 0.4.0, which is the first version with backups, a host waits for the records that it cannot read.
+        is_waiting = self.backup_time and read_protocol_version(desktop) != read_protocol_version(nas)
+        if is_waiting:
+            desktop.send_request("POST", "volumes/rescan", volume="travel")
+            volume = desktop.call_api("GET", "volumes", volume="travel")["volumes"][0]
+            self.check_equal(f"the drive at the old host, with {volume['errors']}", volume["state"], "waiting")
+        else:
+            self.scan_drive(desktop)
+            desktop.edit_entry(f"{TRAVEL}/on-nas.txt", add_tags=["desktop"])
         with self.upgrade_device(desktop):
             (self.docs / "deleted.txt").unlink()
             (self.docs / "tax").rename(self.docs / "taxes")
+        if is_waiting:
+            self.scan_drive(desktop)
+            desktop.edit_entry(f"{TRAVEL}/on-nas.txt", add_tags=["desktop"])
         wait_for_convergence(nas, desktop)
         if read_protocol_version(laptop) != read_protocol_version(nas):
             laptop.call_api("POST", "sync/resume")
