@@ -11,4 +11,4 @@
 **Open.** On a file system without an atomic exchange, if the scanner records the completed move onto a file, it takes that for a save of the target. After the reversal the source has the target's ID and annotations, and the target a new ID. No bytes are lost.
 A fix must keep the scanner away from the paths of a running change. That was not tried.
 
-**Test.** `DiskFailureTest.eachDiskCallFailsAndThePowerIsLost`, which leaves the IDs of that one scenario to the expected failure `refusedMoveOntoAFileKeepsBothIdsWithoutAnExchange`.
+**Test.** `DiskFailureTest.eachDiskCallFailsAndThePowerIsLost`, which leaves the IDs after that completed rename to the expected failure `refusedMoveOntoAFileKeepsBothIdsWithoutAnExchange`.

@@ -9,6 +9,7 @@ import hometree.testing.KnownIssues;
 import hometree.upload.FaultyDisk.Features;
 import hometree.upload.Operation.OnConflict;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,8 +20,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -82,6 +83,9 @@ class DiskFailureTest extends HostedVolumeFixture {
       return name + ", " + features;
     }
   }
+
+  /** Whether "a" had left its name when the last call failed. */
+  private volatile boolean wasRenamedAtScan;
 
   static Stream<Scenario> listScenarios() {
     List<Scenario> renames =
@@ -176,8 +180,7 @@ class DiskFailureTest extends HostedVolumeFixture {
   @MethodSource("listScenarios")
   void eachDiskCallFailsAndThePowerIsLost(Scenario scenario) throws IOException {
     disk.features = scenario.features();
-    // The next test shows it.
-    boolean hasKnownIssue =
+    boolean isMoveWithoutExchange =
         scenario.name().equals(MOVE_ONTO_FILE) && scenario.features() != Features.RENAME_MODES;
     for (boolean isLasting : List.of(false, true)) {
       resetVolume(INITIAL_FILES);
@@ -195,6 +198,8 @@ class DiskFailureTest extends HostedVolumeFixture {
           journaled.remove("same (2)", UPLOADED);
           synced.remove("same (2)", UPLOADED);
         }
+        // The next test shows this known issue.
+        boolean hasKnownIssue = isMoveWithoutExchange && wasRenamedAtScan;
         if (refusal != null && !isLasting && scenario.isAtomic() && !hasKnownIssue) {
           assertThat(listRecordIds()).as(description).isEqualTo(recordIds);
         }
@@ -219,9 +224,10 @@ class DiskFailureTest extends HostedVolumeFixture {
     }
   }
 
-  @Test
-  void refusedMoveOntoAFileKeepsBothIdsWithoutAnExchange() throws IOException {
-    disk.features = Features.NONE;
+  @ParameterizedTest
+  @EnumSource(names = {"HARD_LINKS", "NONE"})
+  void refusedMoveOntoAFileKeepsBothIdsWithoutAnExchange(Features features) throws IOException {
+    disk.features = features;
     Scenario scenario = new Scenario(MOVE_ONTO_FILE, createMove("a", "b"));
     List<String> callsThatChangedIds = new ArrayList<>();
     for (int callIndex = 0; callsThatChangedIds.isEmpty(); callIndex++) {
@@ -252,6 +258,7 @@ class DiskFailureTest extends HostedVolumeFixture {
             failedCalls.add(name);
             if (!isLasting) {
               // The worst moment for a scan is just before the reversal.
+              wasRenamedAtScan = !Files.exists(root.resolve("a"));
               host.volumes().rescanAll();
             }
             throw new IOException("Input/output error");
