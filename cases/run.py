@@ -83,7 +83,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="*", type=Path, default=[CASES_DIRECTORY], help="case files or directories")
     parser.add_argument("--control", action="store_true", help="omit each case's trigger; then all must pass")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
+    parser.add_argument("--jobs", type=int, default=min(12, max(1, len(os.sched_getaffinity(0)) * 3 // 4)))
     options = parser.parse_args()
     subprocess.run([CASES_DIRECTORY.parent / "hometree", "--version"], check=True)
     with ThreadPoolExecutor(options.jobs) as pool:
