@@ -6,6 +6,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.runtime.LoadSignal;
+import hometree.runtime.Pacer;
 import hometree.store.log.Manifest;
 import java.time.Duration;
 import java.util.Objects;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * Decides when to compact, scrub or rebuild the index, write an image or a checkpoint and trim the
  * log, and runs one such job at a time in the background. Jobs wait for bulk traffic to end and
  * give way to it, unless the log or the replaced rows have outgrown their caps, the log has a
- * damaged entry, or a peer needs the checkpoint.
+ * damaged entry, or a peer needs the checkpoint. A {@link Pacer} makes them yield to clients and
+ * peers.
  */
 public final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -58,11 +60,11 @@ public final class Compactor {
 
   private final Replica replica;
   private final LoadSignal load;
+  private final Pacer pacer;
   private final Environment environment;
   private final UnaryOperator<VersionVector> heldByAll;
   private final BooleanSupplier hasPeers;
 
-  private volatile boolean isCheckpointRequested;
   private boolean isRunning;
   private long batchesSinceCheckpoint;
   private long recentChangeCount;
@@ -89,6 +91,7 @@ public final class Compactor {
     this.hasPeers = hasPeers;
     this.replica = replica;
     this.load = replica.environment.scheduler().getLoad();
+    this.pacer = replica.getMaintenancePacer();
     this.environment = replica.environment;
     this.heldByAll = heldByAll;
     batchesSinceCheckpoint = replica.storage.getBatchCountAtStart();
@@ -101,7 +104,7 @@ public final class Compactor {
 
   /** Makes the next job a checkpoint. Thread-safe. */
   public void requestCheckpoint() {
-    isCheckpointRequested = true;
+    replica.isCheckpointRequested = true;
   }
 
   public void recordBatch(int changeCount) {
@@ -133,7 +136,7 @@ public final class Compactor {
     if (!isRunning && replica.getSnapshot().getTable().isDamaged()) {
       rebuildIndex();
     }
-    if (isRunning || (nowMillis < nextJobAtMillis && !isCheckpointRequested)) {
+    if (isRunning || (nowMillis < nextJobAtMillis && !replica.isCheckpointRequested)) {
       return;
     }
     nextJobAtMillis = nowMillis + JOB_INTERVAL_MILLIS;
@@ -159,7 +162,7 @@ public final class Compactor {
     long nextCheckpointBytes =
         Math.max(checkpointBytes, BYTES_PER_CHANGE * (long) replica.getCompactedRowCount());
     boolean isUrgent =
-        isCheckpointRequested
+        replica.isCheckpointRequested
             || replica.storage.hasRedundantDamage()
             || logBytes > 2 * Math.max(limits.maxLogBytes(), nextCheckpointBytes);
     boolean isLogLong =
@@ -186,9 +189,12 @@ public final class Compactor {
     if (isUrgent) {
       writeCheckpoint(snapshot, () -> {});
     } else if (nowMillis >= verifyStoreAtMillis) {
-      verifyStore();
-    } else if (isCompactionUrgent && !load.shouldSuspendCompaction()) {
-      compactIndex(snapshot, nowMillis, this::requireNoBacklog);
+      // The check of the store's tables is one native call.
+      if (!load.isUrgent()) {
+        verifyStore();
+      }
+    } else if (isCompactionUrgent) {
+      compactIndex(snapshot, nowMillis, pacer::yieldIfDue);
     } else if (isQuiet() && compaction == null && replica.storage.images.isWriteDue(snapshot)) {
       // This precedes the long jobs, so that a crash during them costs no rebuild.
       runJob(
@@ -224,7 +230,7 @@ public final class Compactor {
 
   /** Runs beside the other jobs, which a device in constant use would otherwise never reach. */
   private void scrubIfDue(long nowMillis) {
-    if (!isScrubbing && !load.hasUrgentBacklog() && replica.scrubber.isScrubDue(nowMillis)) {
+    if (!isScrubbing && replica.scrubber.isScrubDue(nowMillis)) {
       isScrubbing = true;
       BackgroundJobs.startJob(
           replica,
@@ -243,7 +249,7 @@ public final class Compactor {
         () -> {
           OptionalLong batchCount = OptionalLong.empty();
           try {
-            batchCount = replica.storage.verifyStore(replica::getSnapshot);
+            batchCount = replica.storage.verifyStore(replica::getSnapshot, pacer::yieldIfDue);
             if (batchCount.isEmpty()) {
               requestCheckpoint();
             }
@@ -277,14 +283,9 @@ public final class Compactor {
   }
 
   private void requireQuiet() {
-    if (!isQuiet() && !isCheckpointRequested) {
+    pacer.yieldIfDue();
+    if (!isQuiet() && !replica.isCheckpointRequested) {
       throw new CancellationException("bulk traffic needs the processor");
-    }
-  }
-
-  private void requireNoBacklog() {
-    if (load.shouldSuspendCompaction()) {
-      throw new CancellationException("a reconnection needs the processor");
     }
   }
 
@@ -321,12 +322,12 @@ public final class Compactor {
     long checkpointId = environment.generateId();
     long batchCount = batchesSinceCheckpoint;
     VersionVector trimmable = heldByAll.apply(snapshot.getFullVector());
-    boolean wasRequested = isCheckpointRequested;
-    isCheckpointRequested = false;
+    boolean wasRequested = replica.isCheckpointRequested;
+    replica.isCheckpointRequested = false;
     // One thread suffices unless a peer is waiting.
     Executor helpers =
         task -> {
-          if (wasRequested || isCheckpointRequested) {
+          if (wasRequested || replica.isCheckpointRequested) {
             environment.backgroundExecutor().execute(task);
           }
         };
@@ -341,7 +342,7 @@ public final class Compactor {
               manifest.getByteCount(),
               environment.getMonotonicMillis() - startMillis);
           // Requests that arrived meanwhile were most likely for this checkpoint; others recur.
-          isCheckpointRequested = false;
+          replica.isCheckpointRequested = false;
           trimAndReclaim(trimmable);
           return () -> {
             batchesSinceCheckpoint -= batchCount;
@@ -387,7 +388,10 @@ public final class Compactor {
     BackgroundJobs.startJob(
         replica,
         jobName,
-        job,
+        () -> {
+          pacer.startSlice();
+          return job.get();
+        },
         hasFailed -> {
           isRunning = false;
           if (hasFailed) {

@@ -165,7 +165,7 @@ final class ImageKeeper {
     boolean isScanNeeded = scansStore || !loader.hasLastChanges(image.getVector());
     long batchCount = loader.loadIntact(index);
     if (isScanNeeded) {
-      batchCount = loader.scanStore(index.createSnapshot());
+      batchCount = loader.scanStore(index.createSnapshot(), () -> {});
     }
     index.createSnapshot().getHousehold();
     image.getTable().getVerifier().requireIntact();

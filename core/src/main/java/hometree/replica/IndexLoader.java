@@ -137,16 +137,16 @@ public final class IndexLoader {
    * @return the number of its batches beyond the checkpoints
    * @throws MalformedDataException if that load would leave out a change
    */
-  long scanStore(ReplicaSnapshot snapshot) {
+  long scanStore(ReplicaSnapshot snapshot, Runnable yieldIfDue) {
     IndexWriter positions = new IndexWriter(PageAllocator.HEAP);
     Result result =
         load(
             positions,
-            log::forEachEntry,
+            action -> log.forEachEntry(action.andThen((_, _) -> yieldIfDue.run())),
             snapshot::covers,
             IndexLoader::rethrowDamage,
             installation -> {
-              verifyChunks(installation);
+              verifyChunks(installation, yieldIfDue);
               skipInstallation(positions, installation);
             },
             batches -> batches.forEach(batch -> skipBatch(positions, batch)));
@@ -297,12 +297,14 @@ public final class IndexLoader {
   }
 
   /** Throws {@link MalformedDataException} if a chunk is missing or fails its checksum. */
-  private void verifyChunks(Installation installation) {
+  private void verifyChunks(Installation installation, Runnable yieldIfDue) {
     for (Installation.Stage stage : installation.stages()) {
       long checkpointId = stage.manifest().checkpointId();
       stage.storedChunks().stream()
-          .forEach(
-              chunk -> ByteReader.ofChecksummed(checkpoints.readStoredChunk(checkpointId, chunk)));
+          .forEach(chunk -> {
+            yieldIfDue.run();
+            ByteReader.ofChecksummed(checkpoints.readStoredChunk(checkpointId, chunk));
+          });
     }
   }
 

@@ -1,6 +1,7 @@
 package hometree.replica;
 
 import hometree.index.RecordTable;
+import hometree.runtime.Pacer;
 import java.util.function.Supplier;
 
 /**
@@ -48,10 +49,11 @@ final class IndexScrubber {
    */
   void scrubTable(Supplier<RecordTable> currentTable) {
     hasUnverifiedRead = false;
+    Pacer pacer = environment.scheduler().createPacer(() -> false);
     long startMillis = environment.getMonotonicMillis();
-    currentTable.get().verifyPages(() -> {});
+    currentTable.get().verifyPages(pacer::yieldIfDue);
     long endMillis = environment.getMonotonicMillis();
-    nextScrubAtMillis =
-        endMillis + Math.min(MAX_PAUSE_MILLIS, PAUSE_FACTOR * (endMillis - startMillis));
+    long workMillis = endMillis - startMillis - pacer.getSleepTime().toMillis();
+    nextScrubAtMillis = endMillis + Math.min(MAX_PAUSE_MILLIS, PAUSE_FACTOR * workMillis);
   }
 }

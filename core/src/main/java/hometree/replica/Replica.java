@@ -16,6 +16,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.StreamHeader;
 import hometree.runtime.JobMonitor;
+import hometree.runtime.Pacer;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.log.BaseResolver;
@@ -33,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -115,6 +117,12 @@ public final class Replica {
   public final BatchQueue receivedBatches;
 
   final IndexScrubber scrubber;
+
+  /** Whether a peer or a repair waits for the next checkpoint. */
+  volatile boolean isCheckpointRequested;
+
+  private final AtomicInteger verificationCount = new AtomicInteger();
+  private final Pacer maintenancePacer;
   private final CommitPacer commitPacer;
   private final ReaderPacer readerPacer;
   private final ClockSkews clockSkews = new ClockSkews();
@@ -160,6 +168,7 @@ public final class Replica {
     this.deviceId = deviceId;
     this.environment = environment;
     scrubber = new IndexScrubber(environment);
+    maintenancePacer = environment.scheduler().createPacer(this::isMaintenanceAwaited);
     commitPacer = new CommitPacer(environment.monotonicNanos());
     readerPacer = new ReaderPacer(environment.monotonicNanos());
     memoryReleaser = new IdleMemoryReleaser(environment);
@@ -236,7 +245,7 @@ public final class Replica {
   public void recordRead() {
     memoryReleaser.recordRead();
     scrubber.recordRead();
-    environment.scheduler().getLoad().recordRequest();
+    environment.scheduler().getLoad().recordActivity();
   }
 
   /** Returns how often the snapshot's index has been replaced because it may have been damaged. */
@@ -330,9 +339,26 @@ public final class Replica {
    * @return one line for each problem; empty if the store and the index agree
    */
   public List<String> verify() {
-    synchronized (secondIndexLock) {
-      return storage.verify(this::getSnapshot, MemoryLimits.MAX_COMPARED_RECORDS);
+    verificationCount.incrementAndGet();
+    try {
+      synchronized (secondIndexLock) {
+        return storage.verify(this::getSnapshot, MemoryLimits.MAX_COMPARED_RECORDS);
+      }
+    } finally {
+      verificationCount.decrementAndGet();
     }
+  }
+
+  /** Returns the pacer of the {@link Compactor}'s jobs, which run one at a time. */
+  public Pacer getMaintenancePacer() {
+    return maintenancePacer;
+  }
+
+  /** A verification needs the locks of such a job, and a checkpoint or a rebuild its turn. */
+  private boolean isMaintenanceAwaited() {
+    return verificationCount.get() > 0
+        || isCheckpointRequested
+        || getSnapshot().getTable().isDamaged();
   }
 
   /** Stores the index for the next start, if that saves time, and stops storing it. */
@@ -739,7 +765,7 @@ public final class Replica {
     snapshot = published;
     publishedRebuildCount = rebuildCount;
     localCommitCount.addAndGet(local.isEmpty() ? 0 : 1);
-    environment.scheduler().getLoad().recordCommit();
+    environment.scheduler().getLoad().recordActivity();
     memoryReleaser.scheduleRelease();
     CommitObserver current = observer;
     if (current != null) {

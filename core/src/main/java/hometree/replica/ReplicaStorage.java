@@ -136,11 +136,11 @@ public final class ReplicaStorage {
    * @return the number of batches beyond the checkpoints, or empty if a batch or chunk is damaged
    * @throws HometreeException with {@code DAMAGED_DATA} if both copies of the store are damaged
    */
-  OptionalLong verifyStore(Supplier<ReplicaSnapshot> snapshots) {
-    store.verifyChecksums();
+  OptionalLong verifyStore(Supplier<ReplicaSnapshot> snapshots, Runnable yieldIfDue) {
+    store.verifyChecksums(yieldIfDue);
     synchronized (this) {
       try {
-        return OptionalLong.of(loader.scanStore(snapshots.get()));
+        return OptionalLong.of(loader.scanStore(snapshots.get(), yieldIfDue));
       } catch (MalformedDataException e) {
         LOG.error(
             "stored records are damaged, and are replaced from the index: {}", e.getMessage());

@@ -21,12 +21,8 @@ public final class Job implements AutoCloseable {
     boolean runSlice(BooleanSupplier isSliceOver);
   }
 
-  private static final Duration TIME_SLICE = Duration.ofMillis(50);
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
-
-  /** On a busy device, maintenance pauses for this many times the duration of its last run. */
-  private static final int PAUSE_FACTOR = 3;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -34,6 +30,7 @@ public final class Job implements AutoCloseable {
   private final String name;
   private final WorkClass workClass;
   private final SlicedWork work;
+  private final Pacer pacer;
   private final ReentrantLock runLock = new ReentrantLock();
 
   // Guarded by this.
@@ -43,7 +40,8 @@ public final class Job implements AutoCloseable {
   private TaskRunner.@Nullable Timer timer;
   private @Nullable Duration repeatInterval;
   private boolean isRunning;
-  private boolean isPauseSkipped;
+  private volatile boolean isPauseSkipped;
+  private volatile boolean isRunAwaited;
   private volatile boolean isClosed;
 
   Job(Scheduler scheduler, String name, WorkClass workClass, SlicedWork work) {
@@ -51,6 +49,9 @@ public final class Job implements AutoCloseable {
     this.name = name;
     this.workClass = workClass;
     this.work = work;
+    pacer =
+        scheduler.createPacer(
+            () -> workClass != WorkClass.MAINTENANCE || isPauseSkipped || isRunAwaited || isClosed);
   }
 
   /** Requests a run that starts after this call. */
@@ -79,9 +80,14 @@ public final class Job implements AutoCloseable {
     signal();
   }
 
-  /** Lets the next run follow the current one at once, even on a busy device. */
-  public synchronized void skipPause() {
+  /** Exempts the next run from the {@link Pacer}, because a client or a peer waits for it. */
+  public void skipPause() {
     isPauseSkipped = true;
+  }
+
+  /** As {@link Pacer#yieldIfDue}, for a run that cannot return between its slices. */
+  public void yieldIfDue() {
+    pacer.yieldIfDue();
   }
 
   synchronized void signalUnlessRunning(Duration delay) {
@@ -126,6 +132,14 @@ public final class Job implements AutoCloseable {
       if (isRunning || dueNanos == NEVER) {
         return;
       }
+      Duration delay = pacer.getDelay();
+      if (delay.isPositive()) {
+        pauseEndNanos = scheduler.getMonotonicNanos() + delay.toNanos();
+        restartTimer();
+        return;
+      }
+      isRunAwaited = isPauseSkipped;
+      isPauseSkipped = false;
       isRunning = true;
       dueNanos = NEVER;
       restartTimer();
@@ -134,7 +148,7 @@ public final class Job implements AutoCloseable {
   }
 
   private void runOnce() {
-    long startNanos = scheduler.getMonotonicNanos();
+    pacer.startSlice();
     AtomicBoolean hasSucceeded = new AtomicBoolean();
     runLock.lock();
     try {
@@ -144,26 +158,23 @@ public final class Job implements AutoCloseable {
             .runJob(
                 name,
                 () -> {
-                  runSlice(startNanos);
+                  runSlice();
                   hasSucceeded.set(true);
                 });
       }
     } finally {
       runLock.unlock();
-      finishRun(startNanos, hasSucceeded.get());
+      finishRun(hasSucceeded.get());
     }
   }
 
-  private void runSlice(long startNanos) {
-    if (workClass == WorkClass.MAINTENANCE && scheduler.getLoad().hasUrgentBacklog()) {
-      signalAfter(LoadSignal.BACKLOG_GAP);
-    } else if (work.runSlice(
-        () -> isClosed || scheduler.getMonotonicNanos() - startNanos >= TIME_SLICE.toNanos())) {
+  private void runSlice() {
+    if (work.runSlice(() -> isClosed || pacer.isSliceOver())) {
       signal();
     }
   }
 
-  private synchronized void finishRun(long startNanos, boolean hasSucceeded) {
+  private synchronized void finishRun(boolean hasSucceeded) {
     long nowNanos = scheduler.getMonotonicNanos();
     if (repeatInterval != null) {
       dueNanos = Math.min(dueNanos, nowNanos + repeatInterval.toNanos());
@@ -176,12 +187,8 @@ public final class Job implements AutoCloseable {
       dueNanos = Math.min(dueNanos, nowNanos + retryDelayNanos);
       pauseEndNanos = nowNanos + MIN_RETRY_DELAY.toNanos();
     }
-    if (workClass == WorkClass.MAINTENANCE && !isPauseSkipped && scheduler.getLoad().isBusy()) {
-      long pauseNanos =
-          Math.min(PAUSE_FACTOR * (nowNanos - startNanos), LoadSignal.QUIET_PERIOD.toNanos());
-      pauseEndNanos = Math.max(pauseEndNanos, nowNanos + pauseNanos);
-    }
-    isPauseSkipped = false;
+    pacer.finishSlice();
+    isRunAwaited = false;
     isRunning = false;
     restartTimer();
   }

@@ -2,6 +2,7 @@ package hometree.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs all of a device's work other than the apply thread's and the HTTP server's. It has one
@@ -82,6 +83,16 @@ public final class Scheduler {
   /** Like {@link #createJob}, for long work, which is resumed until none remains. */
   public Job createSlicedJob(String name, WorkClass workClass, Job.SlicedWork work) {
     return new Job(this, name, workClass, work);
+  }
+
+  /**
+   * Returns a pacer for background work that is not a {@link WorkClass#MAINTENANCE} job.
+   *
+   * @param isAwaited returns whether a client or a peer waits for that work or its locks; it must
+   *     be thread-safe and not block
+   */
+  public Pacer createPacer(BooleanSupplier isAwaited) {
+    return new Pacer(runner, load, isAwaited);
   }
 
   /** Calls {@code callback}, which must not block, after {@code delay}. */

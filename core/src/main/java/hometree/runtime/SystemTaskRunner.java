@@ -15,6 +15,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -107,6 +108,12 @@ public final class SystemTaskRunner implements TaskRunner {
     Future<?> future =
         timer.schedule(() -> runCallback(callback), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public boolean trySleep(Duration duration) {
+    LockSupport.parkNanos(duration.toNanos());
+    return !Thread.currentThread().isInterrupted();
   }
 
   /** The timer would keep a failure in a future that nobody reads. */

@@ -6,7 +6,7 @@ public enum WorkClass {
   INTERACTIVE,
   /** Computation that produces, encodes or decodes changes. */
   REPLICATION,
-  /** Work that nothing waits for. Its jobs pause between time slices while the device is busy. */
+  /** Work that nothing waits for. Each of its jobs has a {@link Pacer}. */
   MAINTENANCE,
   /** Work that mostly waits for a disk or a commit. It is never queued or paused. */
   BLOCKING,

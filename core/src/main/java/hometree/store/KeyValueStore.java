@@ -35,7 +35,14 @@ public interface KeyValueStore extends AutoCloseable {
   void reclaimSpace();
 
   /** Reads all of the store's files, and throws for damage that it cannot repair. */
-  default void verifyChecksums() {}
+  default void verifyChecksums() {
+    verifyChecksums(() -> {});
+  }
+
+  /**
+   * As {@link #verifyChecksums()}, and calls {@code yieldIfDue}, which may sleep, between reads.
+   */
+  default void verifyChecksums(Runnable yieldIfDue) {}
 
   /** Returns whether opening the store has left {@link #verifyChecksums} to the caller. */
   default boolean hasUnverifiedFiles() {

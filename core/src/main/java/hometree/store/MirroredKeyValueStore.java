@@ -150,8 +150,8 @@ public final class MirroredKeyValueStore implements KeyValueStore {
   }
 
   @Override
-  public void verifyChecksums() {
-    runOnEachStore(KeyValueStore::verifyChecksums);
+  public void verifyChecksums(Runnable yieldIfDue) {
+    runOnEachStore(store -> store.verifyChecksums(yieldIfDue));
   }
 
   @Override

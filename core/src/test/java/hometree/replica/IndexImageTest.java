@@ -321,12 +321,12 @@ class IndexImageTest {
     assertRestartKeepsRecords();
 
     assertThat(large.visitedBatchCount().get()).isLessThan(batches.size() / 5);
-    assertThat(replica.storage.verifyStore(replica::getSnapshot))
+    assertThat(replica.storage.verifyStore(replica::getSnapshot, () -> {}))
         .hasValue(readEntries(KeySpace.LOG.startKey().toByteArray()).size());
     for (byte[] value : new byte[][] {new byte[100], null}) {
       store.putDurably(batches.get(batches.size() / 2).key(), value);
       assertRestartKeepsRecords();
-      assertThat(replica.storage.verifyStore(replica::getSnapshot)).isEmpty();
+      assertThat(replica.storage.verifyStore(replica::getSnapshot, () -> {})).isEmpty();
     }
   }
 

@@ -23,20 +23,6 @@ class SchedulerTest {
   private final Scheduler scheduler = new Scheduler(runner, 2);
   private final List<Long> startMillis = new ArrayList<>();
 
-  @ParameterizedTest
-  @CsvSource({"MAINTENANCE, 2000, 2500", "MAINTENANCE, 9000, 5000", "REPLICATION, 2000, 0"})
-  void maintenanceWaitsForABacklogButNotBeyondTheQuietPeriod(
-      WorkClass workClass, long backlogMillis, long expectedStartMillis) {
-    scheduler.getLoad().recordBacklog();
-    scheduler.createJob("job", workClass, () -> startMillis.add(nowMillis)).signal();
-    for (long millis = 100; millis < backlogMillis; millis += 100) {
-      runUntil(millis);
-      scheduler.getLoad().recordBacklog();
-    }
-    runUntil(10_000);
-    assertThat(startMillis).containsExactly(expectedStartMillis);
-  }
-
   @Test
   void signalsCoalesceAndAnIdleOrClosedJobHasNoTimer() {
     Job job = scheduler.createJob("job", WorkClass.MAINTENANCE, () -> startMillis.add(nowMillis));
@@ -77,11 +63,11 @@ class SchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"MAINTENANCE, false, 50", "MAINTENANCE, true, 200", "REPLICATION, true, 50"})
+  @CsvSource({"MAINTENANCE, false, 50", "MAINTENANCE, true, 1000", "REPLICATION, true, 50"})
   void onlyMaintenancePausesBetweenSlicesAndOnlyUnderLoad(
       WorkClass workClass, boolean isBusy, long expectedPeriodMillis) {
     if (isBusy) {
-      scheduler.getLoad().recordRequest();
+      scheduler.getLoad().startWaiter();
     }
     scheduler
         .createSlicedJob(
@@ -96,13 +82,13 @@ class SchedulerTest {
             })
         .signal();
 
-    runUntil(1000);
+    runUntil(5000);
     assertThat(startMillis).containsExactly(0L, expectedPeriodMillis, 2 * expectedPeriodMillis);
   }
 
   @Test
   void skipPauseAffectsOnlyTheNextRun() {
-    scheduler.getLoad().recordRequest();
+    scheduler.getLoad().startWaiter();
     Job job =
         scheduler.createSlicedJob(
             "job",
@@ -115,8 +101,8 @@ class SchedulerTest {
     job.skipPause();
     job.signal();
 
-    runUntil(1000);
-    assertThat(startMillis).containsExactly(0L, 50L, 250L);
+    runUntil(5000);
+    assertThat(startMillis).containsExactly(0L, 50L, 1050L);
   }
 
   @Test
@@ -206,7 +192,7 @@ class SchedulerTest {
 
       runUntil(101_000);
       startMillis.clear();
-      scheduler.getLoad().recordCommit();
+      scheduler.getLoad().recordActivity();
       runUntil(105_000);
       assertThat(startMillis).containsExactly(102_000L, 104_000L);
     }

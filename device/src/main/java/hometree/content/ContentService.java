@@ -103,7 +103,7 @@ public final class ContentService implements AutoCloseable {
     derivations =
         new Derivations(
             replica, localFiles, provider, remoteFiles, thumbnails, opener, reachability);
-    server = new ContentServer(provider, throttle);
+    server = new ContentServer(provider, throttle, replica.environment.scheduler().getLoad());
     pinCopier = new PinCopier(replica, cache, opener);
     pinConfirmer = new PinConfirmer(cache, pinCopier, provider);
     backupTransfers = new BackupTransfers(replica, localFiles, provider, remoteFiles, pinCopier);

@@ -116,8 +116,7 @@ final class IdentityService implements IdentityLookup, AutoCloseable {
     Duration nextDelay = RETRY_DELAY;
     try {
       boolean mustWait =
-          isRecovering.getAsBoolean()
-              || replica.environment.scheduler().getLoad().hasUrgentBacklog();
+          isRecovering.getAsBoolean() || replica.environment.scheduler().getLoad().hasNewBacklog();
       nextDelay = mustWait || matcher.processChanges(false) ? DELAY : null;
     } finally {
       if (nextDelay != null) {

@@ -48,6 +48,10 @@ final class Dispatcher extends Handler.Abstract {
   private static final Set<String> QUERY_PATHS =
       Set.of("/v1/offline/delta", "/v1/offline/excluded", "/v1/offline/receipts");
 
+  /** A client repeats them while it waits for background work, so they are no load. */
+  private static final Set<String> POLLED_PATHS =
+      Set.of("/v1/backups", "/v1/pins", "/v1/volumes", "/v1/digest", "/v1/offline/session");
+
   /** They work while a restored device withholds its tree, to repair it or to read its disks. */
   private static final List<String> TREELESS_PATHS =
       List.of(
@@ -134,6 +138,9 @@ final class Dispatcher extends Handler.Abstract {
                       || QUERY_PATHS.contains(route.path()))
               ? new VerifiedResponse(request, response, replica)
               : response;
+      if (target instanceof VerifiedResponse verified && POLLED_PATHS.contains(route.path())) {
+        verified.endLoad();
+      }
       try (Exchange exchange =
           new Exchange(request, target, path, query, grant, session, spoolDirectory)) {
         if (route.parameters().contains("limit")) {
@@ -142,8 +149,11 @@ final class Dispatcher extends Handler.Abstract {
         route.handler().handle(exchange);
       } finally {
         // Damage can also have decided a refusal, or a response without a body.
-        if (target instanceof VerifiedResponse verified && !response.isCommitted()) {
-          verified.requireIntactIndex();
+        if (target instanceof VerifiedResponse verified) {
+          verified.endLoad();
+          if (!response.isCommitted()) {
+            verified.requireIntactIndex();
+          }
         }
       }
       metrics.recordRequest(routePath, response.getStatus(), request.getBeginNanoTime());

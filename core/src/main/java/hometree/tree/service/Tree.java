@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,12 +30,16 @@ public final class Tree implements AutoCloseable {
   /** Lets snapshots coalesce. */
   private static final Duration MAINTENANCE_DELAY = Duration.ofMillis(20);
 
+  /** Leaves most of the processor to a crawl or a backlog. */
+  private static final Duration BULK_SEALING_DELAY = Duration.ofMillis(200);
+
   /** Exceeds the time between two batches of a crawl. */
   private static final Duration BULK_WORK_GAP = Duration.ofSeconds(1);
 
   private static final Duration EXPIRY_INTERVAL = CursorStore.COMPACTED_IDLE_TIMEOUT.dividedBy(3);
 
   private final Replica replica;
+  private final LoadSignal load;
   private final TreeIndex index;
   private final TreeEditor editor;
   private final Consumer<ReplicaSnapshot> listener;
@@ -67,6 +70,7 @@ public final class Tree implements AutoCloseable {
             ResourceBudget.PROCESS.getHeapBytes(),
             replica.getDeviceId());
     Scheduler scheduler = replica.environment.scheduler();
+    load = scheduler.getLoad();
     maintenanceJob =
         scheduler.createSlicedJob(
             "sealing segments", WorkClass.MAINTENANCE, this::runMaintenanceSlice);
@@ -78,7 +82,8 @@ public final class Tree implements AutoCloseable {
     editor = new ReplicaEditor(replica, index::getState);
     listener =
         snapshot -> {
-          maintenanceJob.signalAfter(MAINTENANCE_DELAY);
+          maintenanceJob.signalAfter(
+              load.hasBulkWorkWithin(BULK_WORK_GAP) ? BULK_SEALING_DELAY : MAINTENANCE_DELAY);
           if (index.needsPromptPreparation(snapshot)) {
             replica.getReaderPacer().recordRequest(snapshot);
             preparationJob.signal();
@@ -86,14 +91,7 @@ public final class Tree implements AutoCloseable {
         };
     replica.addListener(listener);
     replica.setIndexPreparer((compacted, mapping) ->
-        index.prepareIndex(
-            compacted,
-            mapping,
-            () -> {
-              if (scheduler.getLoad().shouldSuspendCompaction()) {
-                throw new CancellationException();
-              }
-            }));
+        index.prepareIndex(compacted, mapping, replica.getMaintenancePacer()::yieldIfDue));
     replica.setRowPreparerFactory(index::createRowPreparer);
     replica.prepareSalvage(id -> {
       Anchor anchor = Anchor.describeEntry(replica.getSnapshot(), id);
@@ -172,16 +170,20 @@ public final class Tree implements AutoCloseable {
     if (!hasMoreWork && index.isUsageOutdated()) {
       usageJob.signalAfter(LoadSignal.QUIET_PERIOD);
     }
-    // A page scans the segments that are not sealed, so a pause would only slow the clients.
-    if (hasMoreWork
-        && !replica.environment.scheduler().getLoad().hasBulkWorkWithin(BULK_WORK_GAP)) {
-      maintenanceJob.skipPause();
+    if (!hasMoreWork) {
+      return false;
     }
-    return hasMoreWork;
+    if (load.hasBulkWorkWithin(BULK_WORK_GAP)) {
+      maintenanceJob.signalAfter(BULK_SEALING_DELAY);
+      return false;
+    }
+    // A page scans the segments that are not sealed, so a pause would only slow the clients.
+    maintenanceJob.skipPause();
+    return true;
   }
 
   private void prepareUsage() {
-    if (replica.environment.scheduler().getLoad().hasBulkWork()) {
+    if (load.hasBulkWork() || load.isUrgent()) {
       usageJob.signalAfter(LoadSignal.QUIET_PERIOD);
     } else if (index.isUsageOutdated()) {
       index.prepareUsage();

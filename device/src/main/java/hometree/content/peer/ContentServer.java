@@ -3,6 +3,7 @@ package hometree.content.peer;
 import hometree.content.ContentProvider;
 import hometree.content.ContentStream;
 import hometree.model.DeviceId;
+import hometree.runtime.LoadSignal;
 import hometree.runtime.ResourceBudget;
 import hometree.runtime.SystemTaskRunner;
 import java.util.Comparator;
@@ -17,16 +18,19 @@ public final class ContentServer implements AutoCloseable {
 
   private final ContentProvider provider;
   private final ContentThrottle throttle;
+  private final LoadSignal load;
   private final Set<ServerSession> sessions = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  public ContentServer(ContentProvider provider, ContentThrottle throttle) {
+  public ContentServer(ContentProvider provider, ContentThrottle throttle, LoadSignal load) {
+    this.load = load;
     this.throttle = throttle;
     this.provider = provider;
   }
 
   public void serveStream(DeviceId device, ContentStream stream) {
-    ServerSession session = new ServerSession(device, new FrameChannel(stream), provider, throttle);
+    ServerSession session =
+        new ServerSession(device, new FrameChannel(stream), provider, throttle, load);
     try (stream) {
       if (tryAddSession(session) && !closed) {
         session.run();

@@ -13,6 +13,7 @@ import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.runtime.LoadSignal;
 import hometree.runtime.SystemTaskRunner;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -44,6 +45,7 @@ final class ServerSession {
   private final FrameChannel channel;
   private final ContentProvider provider;
   private final ContentThrottle throttle;
+  private final LoadSignal load;
   private @Nullable OpenFile openFile;
 
   /** Not guarded, because a write to a client that has stalled holds the lock. */
@@ -55,7 +57,12 @@ final class ServerSession {
   private int heartbeatCount;
 
   ServerSession(
-      DeviceId device, FrameChannel channel, ContentProvider provider, ContentThrottle throttle) {
+      DeviceId device,
+      FrameChannel channel,
+      ContentProvider provider,
+      ContentThrottle throttle,
+      LoadSignal load) {
+    this.load = load;
     this.device = device;
     this.channel = channel;
     this.provider = provider;
@@ -232,9 +239,11 @@ final class ServerSession {
     if (file == null) {
       throw new HometreeException(ErrorCode.INVALID_REQUEST, "no file is open on this stream");
     }
-    return position < file.key().size()
-        ? file.reader().read(position, end)
-        : new ChunkRun(position, new byte[0], new int[0]);
+    try (var _ = load.startWaiter()) {
+      return position < file.key().size()
+          ? file.reader().read(position, end)
+          : new ChunkRun(position, new byte[0], new int[0]);
+    }
   }
 
   private void closeFile() {

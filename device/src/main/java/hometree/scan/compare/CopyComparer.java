@@ -258,7 +258,7 @@ public final class CopyComparer {
     private boolean isExpired() {
       return monotonicMillis.getAsLong() >= deadlineMillis
           || isPaused.getAsBoolean()
-          || replica.environment.scheduler().getLoad().hasUrgentBacklog();
+          || replica.environment.scheduler().getLoad().hasNewBacklog();
     }
 
     /** Removes the next file from its queue, and returns it unless it has been replaced. */

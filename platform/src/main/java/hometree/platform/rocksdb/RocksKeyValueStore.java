@@ -271,14 +271,19 @@ public final class RocksKeyValueStore implements KeyValueStore {
   }
 
   @Override
-  public void verifyChecksums() {
+  public void verifyChecksums(Runnable yieldIfDue) {
     run(rocks -> {
       if (writable) {
         retainFiles(rocks, this::readIntactPrefix);
       }
       return true;
     });
-    verifyTables();
+    verifyTables(() -> {
+      // A close or a reopening waits for this thread's lock, and every other call waits behind it.
+      if (!lifecycleLock.hasQueuedThreads()) {
+        yieldIfDue.run();
+      }
+    });
     hasUnverifiedFiles = false;
   }
 
@@ -287,18 +292,18 @@ public final class RocksKeyValueStore implements KeyValueStore {
     return hasUnverifiedFiles;
   }
 
-  private void verifyTables() {
+  private void verifyTables(Runnable yieldIfDue) {
     run(rocks -> {
       rocks.verifyChecksum();
       if (rocks.getLongProperty("rocksdb.num-blob-files") > 0) {
-        retainFiles(rocks, this::verifyBlobs);
+        retainFiles(rocks, () -> verifyBlobs(yieldIfDue));
       }
       return true;
     });
   }
 
   /** {@code verifyChecksum} reads no blob file, and an open database no header or footer again. */
-  private void verifyBlobs() throws IOException, RocksDBException {
+  private void verifyBlobs(Runnable yieldIfDue) throws IOException, RocksDBException {
     try (Options tableOptions = new Options(options);
         RocksDB tables = openTables(tableOptions, directory);
         ReadOptions readOptions = new ReadOptions().setFillCache(false);
@@ -306,6 +311,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
       // Each step reads the entry's blob, and compares its checksum.
       iterator.seekToFirst();
       while (iterator.isValid()) {
+        yieldIfDue.run();
         iterator.next();
       }
       iterator.status();
@@ -454,7 +460,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     Long tableBytes = run(RocksKeyValueStore::getStoredBytes);
     hasUnverifiedFiles = tableBytes != null && tableBytes > maxVerifiedBytes;
     if (!hasUnverifiedFiles) {
-      verifyTables();
+      verifyTables(() -> {});
     }
   }
 

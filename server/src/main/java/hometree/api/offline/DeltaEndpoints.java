@@ -8,7 +8,6 @@ import hometree.http.Route;
 import hometree.model.VersionVector;
 import hometree.node.Node;
 import hometree.node.SessionGate;
-import hometree.runtime.LoadSignal;
 import hometree.store.DirectoryTrees;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -50,7 +49,7 @@ public final class DeltaEndpoints implements Endpoints {
    */
   private void awaitBacklog() {
     while (node.isReceivingBacklog()
-        && node.getScheduler().getLoad().hasUrgentBacklog()
+        && node.getScheduler().getLoad().hasNewBacklog()
         && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(BACKLOG_POLL_INTERVAL.toNanos());
     }
@@ -62,22 +61,16 @@ public final class DeltaEndpoints implements Endpoints {
     // The stored tree may be newer than the session, whose token is in the request's header.
     node.getSessionGate().awaitReadable(body.findString("token"), /* allowStale= */ false);
     awaitBacklog();
-    LoadSignal load = node.getScheduler().getLoad();
-    load.startDelta();
-    try {
-      EarlyRows rows =
-          body.getBoolean("accepts_partial", false)
-              ? indexes.startDerivation(exchange.getGrant())
-              : null;
-      if (rows == null) {
-        writeDelta(exchange, body, request);
-      } else {
-        OutputStream output = openBody(exchange);
-        rows.writeNewBlocks(output, request);
-        output.close();
-      }
-    } finally {
-      load.finishDelta();
+    EarlyRows rows =
+        body.getBoolean("accepts_partial", false)
+            ? indexes.startDerivation(exchange.getGrant())
+            : null;
+    if (rows == null) {
+      writeDelta(exchange, body, request);
+    } else {
+      OutputStream output = openBody(exchange);
+      rows.writeNewBlocks(output, request);
+      output.close();
     }
   }
 

@@ -124,16 +124,12 @@ public final class PartIndexCache implements AutoCloseable {
   }
 
   private void deriveIndex(Grant grant) {
-    LoadSignal load = node.getScheduler().getLoad();
-    load.startDelta();
-    try {
+    try (var _ = node.getScheduler().getLoad().startWaiter()) {
       PartIndex index = loadIndex(grant);
       index.startWorkers();
       index.runWorker();
     } catch (RuntimeException _) {
       // The request that needs the index derives it again, and reports the failure.
-    } finally {
-      load.finishDelta();
     }
   }
 
