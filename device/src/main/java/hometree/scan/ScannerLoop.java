@@ -71,6 +71,11 @@ final class ScannerLoop {
         && busySinceNanos.compareAndSet(sinceNanos, nowNanos);
   }
 
+  /** Returns whether a caller waits for a command or for the loop's end. Thread-safe. */
+  boolean isAwaited() {
+    return isClosing || !pendingCommands.isEmpty();
+  }
+
   void failCommands() {
     pendingCommands.forEach(command -> command.complete(false));
   }

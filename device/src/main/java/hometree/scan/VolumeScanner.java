@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import hometree.runtime.Pacer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import hometree.index.ReplicaSnapshot;
@@ -127,7 +128,9 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
             isRecovering,
             bundles,
             () -> baselines.find(attachment.volume()));
-    InodeLog inodeLog = new InodeLog(fileSystem, baselines, guard::isPortable);
+    // The log is read on the scanner's thread, which a notified change needs too.
+    Pacer logPacer = replica.environment.scheduler().createPacer(() -> loop.isAwaited() || !dirtyPaths.isEmpty() || !replica.environment.scheduler().getLoad().isUrgent());
+    InodeLog inodeLog = new InodeLog(fileSystem, baselines, guard::isPortable, logPacer);
     EditBatch batch =
         new EditBatch(replica, environment, baselines, guard, inodeLog, identities.getDisks());
     context =
@@ -148,7 +151,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
             new HashedFileSweep(),
             new VolumeWatcher(fileSystem, dirtyPaths),
             new ScanReport());
-    lister = new DirectoryLister(context, loop::post);
+    lister = new DirectoryLister(context, loop::post, loop::isAwaited);
     datePass =
         new CaptureDatePass(
             new DateContext(replica, attachment.volume(), fileSystem, baselines, batch),

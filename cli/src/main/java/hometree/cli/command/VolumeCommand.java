@@ -255,7 +255,7 @@ final class VolumeCommand {
   void excludeDirectory(
       @Parameters(paramLabel = "TREE_PATH", description = "A directory in the tree.") String path) {
     context.printResult(
-        context.getClient().sendRequest(ApiRequest.post("/v1/volumes/exclude").withPath(path)),
+        context.getClient().sendRequest(createScanRequest("exclude", path)),
         "Stopped sharing %s. Other devices and phones delete their copies when they next sync."
             .formatted(Entries.normalizePath(path)));
   }
@@ -265,8 +265,13 @@ final class VolumeCommand {
       @Parameters(paramLabel = "TREE_PATH", description = "The path that was excluded.")
           String path) {
     context.printResult(
-        context.getClient().sendRequest(ApiRequest.post("/v1/volumes/include").withPath(path)),
+        context.getClient().sendRequest(createScanRequest("include", path)),
         "Removed the exclusion of %s.".formatted(Entries.normalizePath(path)));
+  }
+
+  /** The device answers after a rescan, whose duration depends on the volume. */
+  private static ApiRequest createScanRequest(String action, String path) {
+    return ApiRequest.post("/v1/volumes/" + action).withPath(path).withReadTimeout(Duration.ZERO);
   }
 
   @Command(name = "restore", description = "Return a removed volume to the tree.")

@@ -1,5 +1,6 @@
 package hometree.scan.baseline;
 
+import hometree.runtime.Pacer;
 import hometree.model.Id;
 import hometree.scan.baseline.InodeLogFormat.InodeEntry;
 import hometree.scan.disk.FileStatus;
@@ -35,15 +36,20 @@ public final class InodeLog {
   /** A drive's next host has no other source, so a drive holds the log twice. */
   private static final String MIRROR_NAME = "inodes-mirror";
 
+  /** A smaller log is read without a pause. */
+  private static final int ENTRIES_PER_STEP = 10_000;
+
   private final VolumeFileSystem fileSystem;
   private final BaselineTable baselines;
   private final BooleanSupplier isPortable;
+  private final Pacer pacer;
 
   /** The root of the latest {@link #repairFiles}, or null if nothing can be appended. */
   private @Nullable FileStatus root;
 
   public InodeLog(
-      VolumeFileSystem fileSystem, BaselineTable baselines, BooleanSupplier isPortable) {
+      VolumeFileSystem fileSystem, BaselineTable baselines, BooleanSupplier isPortable, Pacer pacer) {
+    this.pacer = pacer;
     this.fileSystem = fileSystem;
     this.baselines = baselines;
     this.isPortable = isPortable;
@@ -172,7 +178,13 @@ public final class InodeLog {
   /** Returns whether the file is intact. */
   private boolean readFile(String name, FileStatus currentRoot, Consumer<InodeEntry> visitor) {
     try (InputStream input = fileSystem.getMetadataFiles().openFile(name)) {
-      return InodeLogFormat.readEntries(input, currentRoot.identity(), visitor);
+      long[] entryCount = {0};
+      pacer.startSlice();
+      return InodeLogFormat.readEntries(input, currentRoot.identity(), visitor.andThen(_ -> {
+        if (++entryCount[0] % ENTRIES_PER_STEP == 0) {
+          pacer.yieldIfDue();
+        }
+      }));
     } catch (IOException e) {
       logger.debug("cannot read the inode log", e);
       return false;

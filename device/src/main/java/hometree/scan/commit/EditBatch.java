@@ -68,6 +68,7 @@ public final class EditBatch {
   private PendingEdits committing = new PendingEdits();
   private CompletableFuture<?> commitResult = CompletableFuture.completedFuture(0);
   private volatile long commitDelayNanos = MIN_COMMIT_DELAY_NANOS;
+  private long entryChangeCount;
   private long firstEditNanos;
   private long positionNanos;
   private boolean isPositionBehind;
@@ -145,6 +146,11 @@ public final class EditBatch {
   public void putBaseline(Id id, Baseline baseline) {
     filling.records.add(id);
     addEdit(new Edit.BaselineUpdate(id, baseline));
+  }
+
+  /** Returns how many entries of the disk have been added as new or changed, ever. */
+  public long getEntryChangeCount() {
+    return entryChangeCount;
   }
 
   public boolean isEmpty() {
@@ -355,6 +361,7 @@ public final class EditBatch {
   }
 
   private void trackEntry(DiskEntry entry) {
+    entryChangeCount++;
     filling.hasDiskChanges = true;
     filling.addEntry(entry);
   }

@@ -1,5 +1,6 @@
 package hometree.scan.diff;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import hometree.scan.disk.FileName;
@@ -37,6 +38,7 @@ public final class DirectoryLister implements AutoCloseable {
   /** Enough for the workers to continue during a commit; about 3 MB. */
   private static final int MAX_UNPROCESSED_ENTRIES = 16_384;
 
+  final RescanPacer pacer;
   private final ScanContext context;
   private final Executor scannerThread;
   private final Semaphore entryPermits = new Semaphore(MAX_UNPROCESSED_ENTRIES);
@@ -44,7 +46,9 @@ public final class DirectoryLister implements AutoCloseable {
 
   private long taskCount;
 
-  public DirectoryLister(ScanContext context, Executor scannerThread) {
+  /** {@code isAwaited} returns whether a caller waits for the scanner. */
+  public DirectoryLister(ScanContext context, Executor scannerThread, BooleanSupplier isAwaited) {
+    pacer = new RescanPacer(context.replica().environment.scheduler(), isAwaited);
     this.context = context;
     this.scannerThread = scannerThread;
     workers = context.environment().createWorkerPool("scan-lister-", new PriorityBlockingQueue<>());
@@ -52,6 +56,10 @@ public final class DirectoryLister implements AutoCloseable {
 
   void submitListing(Pass pass, DirectoryComparison comparison) {
     workers.execute(new Task(pass, comparison, taskCount++));
+  }
+
+  void resumeListings() {
+    pacer.resumeListings(workers);
   }
 
   @Override
@@ -83,6 +91,9 @@ public final class DirectoryLister implements AutoCloseable {
 
     @Override
     public void run() {
+      if (pass.isFull && !pass.isDone() && pacer.tryDefer(this)) {
+        return;
+      }
       try {
         listDirectory();
       } catch (CancellationException e) {

@@ -191,8 +191,11 @@ public final class Pass {
     if (isDone()) {
       return;
     }
+    long changeCount = context.batch().getEntryChangeCount();
     comparison.compareEntries(entries);
     if (isFull) {
+      lister.pacer.recordEntries(
+          entries.size(), context.batch().getEntryChangeCount() != changeCount);
       context.report().addScanned(entries.size());
     }
     if (isLast) {

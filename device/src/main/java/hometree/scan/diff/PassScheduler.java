@@ -154,6 +154,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   /** Does the next step of every pass, and returns whether more can be done at once. */
   public boolean advance() {
     context.assumedSaves().correctSavesIfDue(context);
+    lister.resumeListings();
     boolean isBusy = advanceRelaxations();
     startDuePasses();
     isBusy |= search != null;
@@ -348,6 +349,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     context.watcher().start(attachment);
     context.watcher().expireWatches();
     Pass pass = openPass(kind);
+    lister.pacer.startPass();
     pass.addTree(root);
     CompletableFuture<Boolean> requested = requestedCompletion;
     long startRelaxationCount = relaxationCount;
