@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -35,6 +36,9 @@ final class BackupHost implements BackupSource, AutoCloseable {
 
   /** For how long a restore waits until this device has the changes that its reader has. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+
+  /** After this time, comparing the restored path alone is faster than waiting for a plan. */
+  private static final Duration PLAN_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration PREPARATION_LIFETIME = Duration.ofMinutes(30);
@@ -122,7 +126,7 @@ final class BackupHost implements BackupSource, AutoCloseable {
             RecordedPermissions.findPermissions(
                 context.replica().getSnapshot(), key.file(), key.version(), copy.permissions());
         CopyReader opened = backup.store.openCopy(copy, permissions, onDamage);
-        if (opened != null && opened.verifyBlocks(1)) {
+        if (opened != null && opened.verifyBlocks(1, () -> {})) {
           return opened;
         }
         if (opened != null) {
@@ -177,20 +181,26 @@ final class BackupHost implements BackupSource, AutoCloseable {
         : coverage;
   }
 
-  /** Plans, or else prepares a preview of that plan. A full disk must not prevent a restore. */
+  /**
+   * Plans, or else prepares a preview of that plan. Neither a full disk nor a long plan must
+   * prevent a restore.
+   */
   private void updateCatalog(BackupWorker worker) {
-    boolean isCurrent =
-        worker.runCommand(backup -> {
-          try {
-            return context.isReady().getAsBoolean() && backup.updatePlan();
-          } catch (HometreeException e) {
-            if (e.getCode() != ErrorCode.STORAGE_FAILURE) {
-              throw e;
-            }
-            backup.markStale();
-            return false;
-          }
-        });
+    Optional<Boolean> result =
+        worker.tryRunCommand(
+            PLAN_TIMEOUT,
+            backup -> {
+              try {
+                return context.isReady().getAsBoolean() && backup.updatePlan();
+              } catch (HometreeException e) {
+                if (e.getCode() != ErrorCode.STORAGE_FAILURE) {
+                  throw e;
+                }
+                backup.markStale();
+                return false;
+              }
+            });
+    boolean isCurrent = result.orElse(false);
     Backup backup = Backup.find(context.replica().getSnapshot(), worker.id);
     PlanPreview preview =
         isCurrent || backup == null

@@ -123,7 +123,7 @@ public final class BackupService implements AutoCloseable {
     BackupWorker worker = deletesCopies ? getHostedWorker(backup, "delete its copies") : null;
     writeDefinition(backup.withSettings(backup.keepDays(), true));
     if (worker != null) {
-      worker.runCommand(open -> {
+      worker.runCommandInsteadOfPlan(open -> {
         open.deleteCopies();
         worker.closeBackup();
         return context

@@ -7,24 +7,20 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
-import hometree.replica.Futures;
-import hometree.runtime.DiskQueue;
 import hometree.runtime.Job;
+import hometree.runtime.Pacer;
 import hometree.runtime.WorkClass;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one backup on its host, in a job of its own, so that a disk that blocks stops no other.
- * Thread-safe.
+ * Runs one backup on its host, in a job of its own, so that a disk that blocks stops no other. The
+ * job yields to clients and peers, unless one of them waits for a command. Thread-safe.
  */
 final class BackupWorker implements AutoCloseable {
   /** Lets commits coalesce. */
@@ -38,8 +34,10 @@ final class BackupWorker implements AutoCloseable {
   private final BackupContext context;
   private final Deadline startEnd = Deadline.after(START_TIME);
   private final Job job;
-  private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+  private final CommandQueue commands;
   private volatile @Nullable OpenBackup open;
+  private final Pacer pacer;
+  private volatile boolean isPlanCancelled;
   private volatile boolean isClosed;
   private @Nullable Revision openedAttachment;
 
@@ -51,6 +49,8 @@ final class BackupWorker implements AutoCloseable {
         context
             .scheduler()
             .createJob("backing up " + backup.sourcePath(), WorkClass.BLOCKING, this::runOnce);
+    commands = new CommandQueue(context.scheduler()::getMonotonicNanos, job::signal);
+    pacer = context.scheduler().createPacer(() -> isClosed || commands.hasCallers());
     job.signal();
   }
 
@@ -75,25 +75,21 @@ final class BackupWorker implements AutoCloseable {
 
   /** Runs {@code command} in the job, and returns its result. */
   <T> T runCommand(Function<OpenBackup, T> command) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    commands.add(() -> {
-      try {
-        if (!result.isDone()) {
-          result.complete(command.apply(requireOpen()));
-        }
-      } catch (RuntimeException e) {
-        result.completeExceptionally(e);
-        markStale();
-      }
-    });
-    job.signal();
+    return commands.runCommand(() -> applyCommand(command));
+  }
+
+  /** As {@link #runCommand}, but returns no result after {@code timeout}. */
+  <T> Optional<T> tryRunCommand(Duration timeout, Function<OpenBackup, T> command) {
+    return commands.tryRunCommand(timeout, () -> applyCommand(command));
+  }
+
+  /** As {@link #runCommand}, for a {@code command} that makes a running plan useless. */
+  <T> T runCommandInsteadOfPlan(Function<OpenBackup, T> command) {
+    isPlanCancelled = true;
     try {
-      return Futures.awaitResult(
-          result
-              .orTimeout(DiskQueue.CLIENT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-              .exceptionallyCompose(BackupWorker::describeTimeout));
+      return runCommand(command);
     } finally {
-      job.signal();
+      isPlanCancelled = false;
     }
   }
 
@@ -113,19 +109,36 @@ final class BackupWorker implements AutoCloseable {
     closeBackup();
   }
 
-  private static <T> CompletableFuture<T> describeTimeout(Throwable failure) {
-    return CompletableFuture.failedFuture(
-        failure instanceof TimeoutException
-            ? new HometreeException(
-                ErrorCode.OWNER_UNREACHABLE,
-                "the backup is still busy, or its disk does not answer; try again")
-            : failure);
+  private <T> T applyCommand(Function<OpenBackup, T> command) {
+    try {
+      return command.apply(requireOpen());
+    } catch (RuntimeException e) {
+      markStale();
+      throw e;
+    }
+  }
+
+  /** Called from the job between the steps of any long work. */
+  private void finishStep() {
+    pacer.yieldIfDue();
+    commands.recordProgress();
+  }
+
+  private void finishPlanStep() {
+    finishStep();
+    if (isClosed || isPlanCancelled) {
+      throw new CancellationException();
+    }
   }
 
   private void runOnce() {
-    for (Runnable command = commands.poll(); command != null; command = commands.poll()) {
-      command.run();
-    }
+    pacer.startSlice();
+    advanceBackup();
+    finishStep();
+  }
+
+  private void advanceBackup() {
+    commands.runQueuedCommands();
     Backup backup = Backup.find(context.replica().getSnapshot(), id);
     if (backup == null
         || !context.isReady().getAsBoolean()
@@ -171,7 +184,9 @@ final class BackupWorker implements AutoCloseable {
       if (current != null) {
         current.close();
       }
-      current = new OpenBackup(context, backup, directory, job::signal, () -> isClosed);
+      current =
+          new OpenBackup(
+              context, backup, directory, job::signal, this::finishStep, this::finishPlanStep);
       open = current;
       openedAttachment = attachment;
     }

@@ -34,10 +34,16 @@ final class CatalogIndex {
 
   private final KeyValueStore store;
   private final String catalogName;
+  private Runnable stepListener = () -> {};
 
   CatalogIndex(KeyValueStore store, String catalogName) {
     this.store = store;
     this.catalogName = catalogName;
+  }
+
+  /** {@code listener} runs after each page of {@link #forEachPage} and of {@link #clear}. */
+  void setStepListener(Runnable listener) {
+    stepListener = listener;
   }
 
   /** Loads {@code state} and returns the name of the last applied segment, or null if none was. */
@@ -76,6 +82,7 @@ final class CatalogIndex {
         !page.isEmpty();
         page = listAfter(page.getLast().file())) {
       action.accept(page);
+      stepListener.run();
     }
   }
 
@@ -146,6 +153,7 @@ final class CatalogIndex {
         new ArrayList<>(List.of(new Mutation(startKey('s').toByteArray(), null)));
     while (!removals.isEmpty()) {
       store.write(removals, false);
+      stepListener.run();
       byte[] lastKey = removals.getLast().key();
       byte[] prefix = KeySpace.BACKUP.startKey().writeString(catalogName).toByteArray();
       byte[] startKey = Arrays.equals(lastKey, startKey('s').toByteArray()) ? prefix : lastKey;

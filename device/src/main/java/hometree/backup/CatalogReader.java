@@ -37,7 +37,7 @@ record CatalogReader(
   RestoreQuery.Coverage describeCoverage() {
     long completeSinceMillis = catalog.state.completeSinceMillis;
     PlanPosition position = catalog.state.position;
-    String warning = preview == null ? "" : preview.describeWarning(millis);
+    String warning = preview == null ? "" : preview.describeWarning(catalog.index, millis);
     if (millis < completeSinceMillis) {
       warning = EARLY_WARNING;
     } else if (warning.isEmpty()
@@ -53,9 +53,9 @@ record CatalogReader(
     List<RestoredFile> files = new ArrayList<>();
     String warning = "";
     int scannedCount = 0;
-    for (List<FileHistory> page = listAfter(position);
+    for (List<FileHistory> page = listAfter(position, prefix);
         !page.isEmpty();
-        page = listAfter(page.getLast().file())) {
+        page = listAfter(page.getLast().file(), prefix)) {
       for (FileHistory history : page) {
         for (Span span : selectSpans(history)) {
           String rest = removePrefix(span.path(), prefix, history.isDirectory());
@@ -105,10 +105,10 @@ record CatalogReader(
     return best;
   }
 
-  private List<FileHistory> listAfter(Id position) {
+  private List<FileHistory> listAfter(Id position, List<String> prefix) {
     return preview == null
         ? catalog.index.listAfter(position)
-        : preview.listAfter(catalog.index, position, millis);
+        : preview.listAfter(catalog.index, position, millis, prefix);
   }
 
   /** A file whose creation a wrong clock has dated in the future may have existed at any time. */
@@ -133,8 +133,7 @@ record CatalogReader(
   }
 
   /** Returns the part of {@code spanPath} below {@code prefix}; the name if it is that file. */
-  private static @Nullable String removePrefix(
-      String spanPath, List<String> prefix, boolean isDirectory) {
+  static @Nullable String removePrefix(String spanPath, List<String> prefix, boolean isDirectory) {
     List<String> names = List.of(spanPath.split("/", -1));
     if (names.size() < prefix.size()
         || !names.subList(0, prefix.size()).stream().map(Names::foldText).toList().equals(prefix)) {

@@ -46,11 +46,14 @@ final class CopyReader implements ChunkReader {
   }
 
   /** Returns whether the file has the copy's size, and its first {@code blockCount} blocks. */
-  boolean verifyBlocks(int blockCount) {
+  boolean verifyBlocks(int blockCount, Runnable finishStep) {
     try {
       return channel.size() == copy.size()
           && IntStream.range(0, Math.min(blockCount, copy.blockChecksums().length))
-              .allMatch(this::tryLoadBlock);
+              .allMatch(block -> {
+                finishStep.run();
+                return tryLoadBlock(block);
+              });
     } catch (IOException e) {
       return false;
     }

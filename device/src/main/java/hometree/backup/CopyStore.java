@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class CopyStore {
   /** The verified bytes of {@code copy}, which are not yet in the backup. */
   record Arrival(Copy copy, StagedFile file) {}
 
+  private static final int DELETIONS_PER_STEP = 512;
   private static final int MAX_DISPLACED_COUNT = 10_000;
 
   final Catalog catalog;
@@ -83,9 +85,10 @@ final class CopyStore {
     return null;
   }
 
-  boolean isIntact(Copy copy) {
+  /** {@code finishStep} runs before each block. */
+  boolean isIntact(Copy copy, Runnable finishStep) {
     try (CopyReader reader = openCopy(copy, copy.permissions(), () -> {})) {
-      return reader != null && reader.verifyBlocks(Integer.MAX_VALUE);
+      return reader != null && reader.verifyBlocks(Integer.MAX_VALUE, finishStep);
     }
   }
 
@@ -128,13 +131,13 @@ final class CopyStore {
   }
 
   /** Deletes the catalog and then every copy, so that a crash leaves no listed copy absent. */
-  void deleteAll() {
+  void deleteAll(Runnable finishStep) {
     catalog.index.clear();
-    deleteTree(layout.getCatalogPath());
-    deleteTree(layout.root());
+    deleteTree(layout.getCatalogPath(), finishStep);
+    deleteTree(layout.root(), finishStep);
   }
 
-  private void deleteTree(VolumePath path) {
+  private void deleteTree(VolumePath path, Runnable finishStep) {
     List<VolumePath> subdirectories = new ArrayList<>();
     List<FileChange> deletions = new ArrayList<>();
     directory.listDirectory(
@@ -146,9 +149,14 @@ final class CopyStore {
             deletions.add(new FileChange.Delete(path.resolve(name)));
           }
         });
-    subdirectories.forEach(this::deleteTree);
+    subdirectories.forEach(subdirectory -> deleteTree(subdirectory, finishStep));
     deletions.add(new FileChange.Delete(path));
-    requireSuccess(directory.applyChanges(deletions));
+    deletions.stream()
+        .gather(Gatherers.windowFixed(DELETIONS_PER_STEP))
+        .forEach(step -> {
+          requireSuccess(directory.applyChanges(step));
+          finishStep.run();
+        });
   }
 
   private static FileHistory markDamaged(FileHistory history) {
@@ -253,7 +261,7 @@ final class CopyStore {
         Id file = Objects.requireNonNull(files.remove(failure.change()));
         Copy copy = Objects.requireNonNull(copies.get(file));
         StagedFile staged = ((FileChange.Put) failure.change()).file();
-        if (failure.cause().getCode() == ErrorCode.ALREADY_EXISTS && isIntact(copy)) {
+        if (failure.cause().getCode() == ErrorCode.ALREADY_EXISTS && isIntact(copy, () -> {})) {
           // A crash has kept an earlier copy of these bytes from the catalog.
           files.put(failure.change(), file);
         } else {

@@ -85,8 +85,8 @@ final class Expirer {
     }
     PlanPreview preview = new PlanPreview(context, backup, catalog);
     Function<Id, List<FileHistory>> listPlanned =
-        position -> preview.listAfter(catalog.index, position, Long.MAX_VALUE);
-    if (preview.describeWarning(Long.MAX_VALUE).isEmpty()) {
+        position -> preview.listAfter(catalog.index, position, Long.MAX_VALUE, List.of());
+    if (preview.describeWarning(catalog.index, Long.MAX_VALUE).isEmpty()) {
       getRetention().suspendIfUnusual(countLosses(listPlanned));
       expireVersions(clocks, listPlanned);
     }

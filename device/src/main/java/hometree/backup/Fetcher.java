@@ -11,6 +11,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.model.Volume;
+import hometree.runtime.Pacer;
 import hometree.runtime.WorkClass;
 import hometree.tree.Entry;
 import hometree.tree.copies.Fingerprint;
@@ -72,6 +73,7 @@ final class Fetcher implements AutoCloseable {
   private final CopyStore store;
   private final Predecessors predecessors;
   private final Runnable onProgress;
+  private final Pacer pacer;
 
   // Guarded by this.
   private final Map<Id, VolumeQueue> queues = new HashMap<>();
@@ -89,6 +91,7 @@ final class Fetcher implements AutoCloseable {
     this.context = context;
     this.store = store;
     this.onProgress = onProgress;
+    pacer = context.scheduler().createPacer(() -> isClosed);
   }
 
   synchronized void addFile(FileHistory history) {
@@ -208,6 +211,7 @@ final class Fetcher implements AutoCloseable {
   }
 
   private void runQueue(VolumeQueue queue) {
+    pacer.startSlice();
     try {
       for (Id file = takeFile(queue); file != null; file = takeFile(queue)) {
         Download download = null;
@@ -223,6 +227,7 @@ final class Fetcher implements AutoCloseable {
         } finally {
           recordOutcome(queue, file, download, problem);
         }
+        pacer.yieldIfDue();
       }
     } finally {
       synchronized (this) {
@@ -437,6 +442,7 @@ final class Fetcher implements AutoCloseable {
     int[] checksums = new int[Math.toIntExact(Math.ceilDiv(size, Copy.BLOCK_BYTES))];
     CRC32C checksum = new CRC32C();
     for (long position = 0; position < size; ) {
+      pacer.yieldIfDue();
       if (isClosed) {
         throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "the backup has stopped");
       }

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,8 @@ final class OpenBackup implements AutoCloseable {
   private final Planner planner;
   private final Fetcher fetcher;
   private final Expirer expirer;
-  private final BooleanSupplier isCancelled;
+  private final Runnable finishStep;
+  private final Runnable finishPlanStep;
   private Backup backup;
   private @Nullable VersionVector plannedVector;
   private long nextPlanNanos;
@@ -53,16 +53,25 @@ final class OpenBackup implements AutoCloseable {
   /** Their files' versions are published as copies. */
   private Set<Id> volumesOfRetiredDevices;
 
+  /**
+   * Opens the catalog.
+   *
+   * @param finishStep runs between the steps of long work, and may sleep
+   * @param finishPlanStep does so within a plan, and may also throw to cancel it
+   */
   OpenBackup(
       BackupContext context,
       Backup backup,
       ManagedDirectory directory,
       Runnable onProgress,
-      BooleanSupplier isCancelled) {
+      Runnable finishStep,
+      Runnable finishPlanStep) {
     this.context = context;
     this.backup = backup;
-    this.isCancelled = isCancelled;
+    this.finishStep = finishStep;
+    this.finishPlanStep = finishPlanStep;
     store = new CopyStore(directory, backup, context.replica());
+    store.catalog.index.setStepListener(finishStep);
     if (store.catalog.isEmpty()) {
       store.catalog.state.completeSinceMillis =
           Retention.limitToHouseholdDate(
@@ -137,7 +146,7 @@ final class OpenBackup implements AutoCloseable {
     try {
       if (source != null) {
         long versionCount = store.catalog.state.versionCount;
-        planner.updateCatalog(view, source, isCancelled);
+        planner.updateCatalog(view, source, finishPlanStep);
         if (store.catalog.state.versionCount > versionCount) {
           fetcher.noteNewVersions(store.catalog.state.versionCount - versionCount);
         }
@@ -176,7 +185,7 @@ final class OpenBackup implements AutoCloseable {
             context.replica(),
             backup,
             page.stream().map(history -> history.withCopies(List.of())).toList()));
-    store.deleteAll();
+    store.deleteAll(finishStep);
   }
 
   /** Notes a failure, after which only the copies may be read until the catalog is opened again. */

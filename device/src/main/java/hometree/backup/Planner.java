@@ -11,8 +11,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -57,7 +55,7 @@ final class Planner {
   }
 
   /** Brings the catalog up to date with {@code source} in {@code view}. */
-  void updateCatalog(TreeView view, Entry source, BooleanSupplier isCancelled) {
+  void updateCatalog(TreeView view, Entry source, Runnable finishStep) {
     ReplicaSnapshot snapshot = view.getSnapshot();
     // In a virtual folder, digests decide which of several copies is listed.
     if (!source.volume().isNone() && plannedRows != null && plannedRows.hasSameEntries(snapshot)) {
@@ -72,10 +70,12 @@ final class Planner {
             ? state.completeSinceMillis
             : Retention.limitToHouseholdDate(nowMillis, snapshot.getHousehold());
     SourceFiles files = new SourceFiles(view, source);
+    finishStep.run();
     UnseenChanges changes =
         new UnseenChanges(
             snapshot, state.position, plannedRows == null ? 0 : plannedRows.findNextRow(snapshot));
     SourceComparison comparison = new SourceComparison(view, files, changes, getTime());
+    finishStep.run();
     // A rebuilt index numbers the records anew.
     int newRebuildCount = context.replica().getRebuildCount();
     Map<String, RoaringBitmap> newRecords = listRecords(snapshot.getTable(), files);
@@ -94,9 +94,7 @@ final class Planner {
       if (comparedBatch.size() >= BATCH_SIZE) {
         saveBatch();
       }
-      if (isCancelled.getAsBoolean()) {
-        throw new CancellationException();
-      }
+      finishStep.run();
     }
     FileHistory gap = comparison.findGap(managedVolume);
     if (gap != null) {

@@ -3,6 +3,7 @@ package hometree.backup;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.replica.Futures;
+import hometree.runtime.Pacer;
 import hometree.runtime.WorkClass;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Scrubber {
   static final Duration INTERVAL = Duration.ofDays(30);
 
-  /** A step ends after this long, and the disk then rests for as long unless a person waits. */
+  /** The findings and the position are saved after this long. */
   private static final Duration STEP_TIME = Duration.ofSeconds(2);
 
   /** The copies whose {@link Copy#isDamaged} is wrong, and the last file that was verified. */
@@ -32,18 +33,21 @@ final class Scrubber {
   private final BackupContext context;
   private final CopyStore store;
   private final Runnable onProgress;
+  private final Pacer pacer;
   private final Set<Id> suspectedFiles = ConcurrentHashMap.newKeySet();
   private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
   private @Nullable CompletableFuture<Step> step;
   private boolean isStepOfSweep;
   private boolean isRestartDue;
-  private long nextStepNanos;
+
+  /** Whether a person waits for the sweep, or a read has found a damaged copy. */
+  private volatile boolean isAwaited;
 
   Scrubber(BackupContext context, CopyStore store, Runnable onProgress) {
     this.context = context;
     this.store = store;
     this.onProgress = onProgress;
-    nextStepNanos = context.scheduler().getMonotonicNanos();
+    pacer = context.scheduler().createPacer(() -> isAwaited || !suspectedFiles.isEmpty());
   }
 
   /** Thread-safe. */
@@ -55,6 +59,7 @@ final class Scrubber {
   /** Starts a sweep from the first copy, and completes {@code waiter} at its end. */
   void startSweep(CompletableFuture<Boolean> waiter) {
     waiters.add(waiter);
+    isAwaited = true;
     isRestartDue = true;
   }
 
@@ -98,9 +103,7 @@ final class Scrubber {
               .<FileHistory>flatMap(
                   file -> Stream.ofNullable(store.catalog.index.findHistory(file)))
               .toList());
-    } else if (step == null
-        && isSweepDue
-        && (!waiters.isEmpty() || context.scheduler().getMonotonicNanos() - nextStepNanos >= 0)) {
+    } else if (step == null && isSweepDue) {
       state.scrubPosition = isRestartDue ? Id.NONE : state.scrubPosition;
       isRestartDue = false;
       startStep(true, store.catalog.index.listAfter(state.scrubPosition));
@@ -112,7 +115,6 @@ final class Scrubber {
   private boolean finishSweepStep(Id position) {
     CatalogState state = store.catalog.state;
     state.scrubPosition = position;
-    nextStepNanos = context.scheduler().getMonotonicNanos() + STEP_TIME.toNanos();
     if (position.isNone()) {
       state.scrubbedMillis = context.clock().millis();
     }
@@ -122,6 +124,7 @@ final class Scrubber {
 
   private void startStep(boolean isOfSweep, List<FileHistory> histories) {
     isStepOfSweep = isOfSweep;
+    isAwaited = !isOfSweep || !waiters.isEmpty();
     step =
         CompletableFuture.supplyAsync(
             () -> verifyHistories(histories, isOfSweep),
@@ -133,9 +136,10 @@ final class Scrubber {
     long endNanos = context.scheduler().getMonotonicNanos() + STEP_TIME.toNanos();
     Map<Copy, Id> misjudgedCopies = new HashMap<>();
     Id position = Id.NONE;
+    pacer.startSlice();
     for (FileHistory history : histories) {
       for (Copy copy : history.copies()) {
-        if (store.isIntact(copy) == copy.isDamaged()) {
+        if (store.isIntact(copy, pacer::yieldIfDue) == copy.isDamaged()) {
           misjudgedCopies.put(copy, history.file());
         }
       }
@@ -144,6 +148,7 @@ final class Scrubber {
         break;
       }
     }
+    pacer.finishSlice();
     return new Step(misjudgedCopies, position);
   }
 

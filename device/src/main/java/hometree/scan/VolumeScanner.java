@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import hometree.runtime.Pacer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import hometree.index.ReplicaSnapshot;
@@ -9,6 +8,7 @@ import hometree.model.Volume;
 import hometree.replica.BackgroundJobs;
 import hometree.replica.Replica;
 import hometree.runtime.DiskQueue;
+import hometree.runtime.Pacer;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.baseline.InodeLog;
@@ -129,7 +129,14 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
             bundles,
             () -> baselines.find(attachment.volume()));
     // The log is read on the scanner's thread, which a notified change needs too.
-    Pacer logPacer = replica.environment.scheduler().createPacer(() -> loop.isAwaited() || !dirtyPaths.isEmpty() || !replica.environment.scheduler().getLoad().isUrgent());
+    Pacer logPacer =
+        replica
+            .environment
+            .scheduler()
+            .createPacer(() ->
+                loop.isAwaited()
+                    || !dirtyPaths.isEmpty()
+                    || !replica.environment.scheduler().getLoad().isUrgent());
     InodeLog inodeLog = new InodeLog(fileSystem, baselines, guard::isPortable, logPacer);
     EditBatch batch =
         new EditBatch(replica, environment, baselines, guard, inodeLog, identities.getDisks());

@@ -33,11 +33,18 @@ public final class ApiRequest {
   private final Map<String, String> headers = new LinkedHashMap<>();
   private @Nullable JsonNode body;
   private @Nullable Content content;
-  private Duration readTimeout = DEFAULT_READ_TIMEOUT;
+  private Duration readTimeout;
 
   public ApiRequest(String method, String endpoint) {
     this.method = method;
     this.endpoint = endpoint;
+    readTimeout = waitsForBulkWork() ? Duration.ZERO : DEFAULT_READ_TIMEOUT;
+  }
+
+  /** A change of a volume or a backup is answered after a rescan, a plan or a pass over copies. */
+  private boolean waitsForBulkWork() {
+    return !method.equals("GET")
+        && (endpoint.startsWith("/v1/volumes") || endpoint.startsWith("/v1/backups"));
   }
 
   public static ApiRequest get(String endpoint) {

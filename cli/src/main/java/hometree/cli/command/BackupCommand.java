@@ -174,11 +174,7 @@ final class BackupCommand {
       @Parameters(paramLabel = "PATH", arity = "0..1", description = "Only its backups.")
           @Nullable String path,
       @Mixin TargetOption target) {
-    printBackups(
-        context
-            .getClient()
-            .sendRequest(
-                target.createRequest("POST", "/verify", path).withReadTimeout(Duration.ZERO)));
+    printBackups(context.getClient().sendRequest(target.createRequest("POST", "/verify", path)));
   }
 
   @Command(name = "remove", description = "Stop a backup. Its copies stay, and can be restored.")
@@ -195,8 +191,7 @@ final class BackupCommand {
             .sendRequest(
                 target
                     .createRequest("DELETE", "", path)
-                    .withParameter("delete_copies", deletesCopies)
-                    .withReadTimeout(Duration.ZERO)),
+                    .withParameter("delete_copies", deletesCopies)),
         deletesCopies
             ? "Removed the backup and its copies."
             : "Stopped the backup. Its copies stay until its host repeats this with --delete-copies.");

@@ -189,10 +189,7 @@ final class VolumeCommand {
       @Parameters(paramLabel = "NAME", arity = "0..1", description = VOLUME_DESCRIPTION)
           @Nullable String name) {
     ApiClient client = context.getClient();
-    ApiRequest request =
-        ApiRequest.post("/v1/volumes/rescan")
-            .withParameter("volume", name)
-            .withReadTimeout(Duration.ZERO);
+    ApiRequest request = ApiRequest.post("/v1/volumes/rescan").withParameter("volume", name);
     CompletableFuture<JsonNode> response =
         CompletableFuture.supplyAsync(() -> client.sendRequest(request));
     try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
@@ -231,9 +228,7 @@ final class VolumeCommand {
               "Remove volume \"%s\" from every device's tree?".formatted(qualifyName(volume)));
     }
     ApiRequest request =
-        new ApiRequest("DELETE", "/v1/volumes")
-            .withParameter("volume", volume.path("id").asText())
-            .withReadTimeout(Duration.ZERO);
+        new ApiRequest("DELETE", "/v1/volumes").withParameter("volume", volume.path("id").asText());
     JsonNode result = context.getClient().sendRequest(request);
     boolean isStillListed =
         context
@@ -255,7 +250,7 @@ final class VolumeCommand {
   void excludeDirectory(
       @Parameters(paramLabel = "TREE_PATH", description = "A directory in the tree.") String path) {
     context.printResult(
-        context.getClient().sendRequest(createScanRequest("exclude", path)),
+        context.getClient().sendRequest(ApiRequest.post("/v1/volumes/exclude").withPath(path)),
         "Stopped sharing %s. Other devices and phones delete their copies when they next sync."
             .formatted(Entries.normalizePath(path)));
   }
@@ -265,13 +260,8 @@ final class VolumeCommand {
       @Parameters(paramLabel = "TREE_PATH", description = "The path that was excluded.")
           String path) {
     context.printResult(
-        context.getClient().sendRequest(createScanRequest("include", path)),
+        context.getClient().sendRequest(ApiRequest.post("/v1/volumes/include").withPath(path)),
         "Removed the exclusion of %s.".formatted(Entries.normalizePath(path)));
-  }
-
-  /** The device answers after a rescan, whose duration depends on the volume. */
-  private static ApiRequest createScanRequest(String action, String path) {
-    return ApiRequest.post("/v1/volumes/" + action).withPath(path).withReadTimeout(Duration.ZERO);
   }
 
   @Command(name = "restore", description = "Return a removed volume to the tree.")
@@ -288,10 +278,7 @@ final class VolumeCommand {
           "Accept the content of a volume whose scan stopped to ask, such as an old copy of a disk.")
   void acceptVolume(
       @Parameters(paramLabel = "NAME", description = VOLUME_DESCRIPTION) String name) {
-    ApiRequest request =
-        ApiRequest.post("/v1/volumes/accept")
-            .withParameter("volume", name)
-            .withReadTimeout(Duration.ZERO);
+    ApiRequest request = ApiRequest.post("/v1/volumes/accept").withParameter("volume", name);
     context.printResult(
         context.getClient().sendRequest(request),
         "Accepted the current content of \"" + name + "\".");

@@ -1,7 +1,7 @@
 package hometree.scan.baseline;
 
-import hometree.runtime.Pacer;
 import hometree.model.Id;
+import hometree.runtime.Pacer;
 import hometree.scan.baseline.InodeLogFormat.InodeEntry;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
@@ -48,7 +48,10 @@ public final class InodeLog {
   private @Nullable FileStatus root;
 
   public InodeLog(
-      VolumeFileSystem fileSystem, BaselineTable baselines, BooleanSupplier isPortable, Pacer pacer) {
+      VolumeFileSystem fileSystem,
+      BaselineTable baselines,
+      BooleanSupplier isPortable,
+      Pacer pacer) {
     this.pacer = pacer;
     this.fileSystem = fileSystem;
     this.baselines = baselines;
@@ -180,11 +183,14 @@ public final class InodeLog {
     try (InputStream input = fileSystem.getMetadataFiles().openFile(name)) {
       long[] entryCount = {0};
       pacer.startSlice();
-      return InodeLogFormat.readEntries(input, currentRoot.identity(), visitor.andThen(_ -> {
-        if (++entryCount[0] % ENTRIES_PER_STEP == 0) {
-          pacer.yieldIfDue();
-        }
-      }));
+      return InodeLogFormat.readEntries(
+          input,
+          currentRoot.identity(),
+          visitor.andThen(_ -> {
+            if (++entryCount[0] % ENTRIES_PER_STEP == 0) {
+              pacer.yieldIfDue();
+            }
+          }));
     } catch (IOException e) {
       logger.debug("cannot read the inode log", e);
       return false;
