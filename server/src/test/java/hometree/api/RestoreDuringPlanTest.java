@@ -41,27 +41,27 @@ class RestoreDuringPlanTest extends BackupFixture {
 
   @Test
   void subtreeHasTheUnplannedChangesThatConcernIt() throws IOException {
-    writeFile("work/Taxes/kept.txt", "kept");
-    writeFile("work/Taxes/left.txt", "left");
+    writeFile("office/Taxes/kept.txt", "kept");
+    writeFile("office/Taxes/left.txt", "left");
     writeFile("bank/statement.txt", "statement");
     writeFile("passed.txt", "passed");
     addBackup(DOCS);
     stopBackup();
-    moveEntry("passed.txt", "work/Taxes/passed.txt");
+    moveEntry("passed.txt", "office/Taxes/passed.txt");
     Instant earlierTime = markTime();
-    moveEntry("work/Taxes/passed.txt", "passed.txt");
-    moveEntry("work/Taxes/left.txt", "left.txt");
-    moveEntry("bank", "work/Taxes/bank");
-    writeFile("work/Taxes/new.txt", "new");
-    writeFile("work/other.txt", "other");
+    moveEntry("office/Taxes/passed.txt", "passed.txt");
+    moveEntry("office/Taxes/left.txt", "left.txt");
+    moveEntry("bank", "office/Taxes/bank");
+    writeFile("office/Taxes/new.txt", "new");
+    writeFile("office/other.txt", "other");
     syncDisk();
 
-    assertThat(restoreFiles(nas, DOCS + "/work/taxes", null))
+    assertThat(restoreFiles(nas, DOCS + "/office/taxes", null))
         .containsOnlyKeys("kept.txt", "bank/statement.txt", "new.txt")
         .containsEntry("bank/statement.txt", "statement");
-    assertThat(restoreFiles(nas, DOCS + "/work/taxes", earlierTime))
+    assertThat(restoreFiles(nas, DOCS + "/office/taxes", earlierTime))
         .containsOnlyKeys("kept.txt", "left.txt", "passed.txt");
-    assertThat(restoreFiles(nas, DOCS + "/work/Taxes/new.txt", null)).containsOnlyKeys("new.txt");
+    assertThat(restoreFiles(nas, DOCS + "/office/Taxes/new.txt", null)).containsOnlyKeys("new.txt");
   }
 
   private void stopBackup() {
