@@ -29,6 +29,10 @@ final class ByteColumn extends PagedColumn {
     length = byteCount;
   }
 
+  long getLength() {
+    return length;
+  }
+
   byte get(long position) {
     pageList.verifyByte((int) (position >>> shift), (int) position & mask);
     return pages[(int) (position >>> shift)].get((int) position & mask);

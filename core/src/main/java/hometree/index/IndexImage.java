@@ -16,7 +16,7 @@ public final class IndexImage {
    * Must grow with each change to the bytes of an image, derived columns included: {@code
    * ImageFormatTest} fails otherwise.
    */
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** The runtime's Unicode tables also define columns. */
   static final String FORMAT = FORMAT_VERSION + " on Java " + Runtime.version().feature();
@@ -34,6 +34,7 @@ public final class IndexImage {
     ReadEpochs.startEpoch();
     ImageWriter image = new ImageWriter(store, snapshot.getTable(), shouldSync);
     snapshot.writeTo(image);
+    SnapshotValues.writeValues(image, snapshot);
     image.commit();
   }
 
@@ -51,6 +52,7 @@ public final class IndexImage {
     ImageReader image = new ImageReader(store, manifest);
     IndexWriter index = new IndexWriter(store);
     index.readFrom(image);
+    SnapshotValues.readValues(image, index);
     index.hasUnverifiedPages = !image.verifyPages();
     store.retainPages(image.getPageIds());
     return index;

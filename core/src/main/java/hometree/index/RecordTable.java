@@ -11,9 +11,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The append-only rows of a replica. Any thread may read the rows of a snapshot that it holds.
@@ -81,6 +83,10 @@ public final class RecordTable {
   private final DerivedColumnSets derivedColumns;
   private final DerivedStateStore derivedStates;
   private final LinkLog linkLog;
+  volatile @Nullable SnapshotValues values;
+
+  /** Counts the rows that were read to compute values from scratch, which an image would save. */
+  public final AtomicLong evaluatedRowCount = new AtomicLong();
 
   RecordTable(PageAllocator allocator, RecordCatalog catalog) {
     this.allocator = allocator;
@@ -130,6 +136,15 @@ public final class RecordTable {
   /** Returns the base-2 logarithm of the number of rows in a segment. */
   public int getSegmentShift() {
     return allocator.getSegmentShift();
+  }
+
+  ByteColumn createByteColumn() {
+    return new ByteColumn(allocator, verifier);
+  }
+
+  /** Returns the values that were last published, or that the image had. */
+  public @Nullable SnapshotValues findValues() {
+    return values;
   }
 
   public DerivedStateStore getDerivedStates() {
@@ -188,6 +203,7 @@ public final class RecordTable {
             data.streamPages(),
             details.streamPages(),
             derivedStates.streamPages(),
+            Stream.ofNullable(values).flatMap(SnapshotValues::streamPages),
             streamLinkArrays()
                 .map(LinkArray::findStoredColumn)
                 .filter(Objects::nonNull)

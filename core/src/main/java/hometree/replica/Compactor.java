@@ -305,7 +305,10 @@ public final class Compactor {
 
   /** Returns the action that replaces the table. */
   private Runnable continueCompaction(ReplicaSnapshot snapshot, Runnable checkCancelled) {
-    IndexCompaction current = compaction != null ? compaction : new IndexCompaction(snapshot);
+    IndexCompaction current =
+        compaction != null
+            ? compaction
+            : new IndexCompaction(replica.storage.images.storeValues(snapshot, checkCancelled));
     compaction = null;
     try {
       Runnable replaceTable = replica.prepareReplacement(current, checkCancelled);

@@ -31,18 +31,35 @@ final class ImageKeeper {
       WeakReference<RecordTable> table,
       long changeCount,
       int derivedRowCount,
-      long derivedStateRowCount) {
+      long derivedStateRowCount,
+      long evaluatedRowCount) {
     static Position of(ReplicaSnapshot snapshot) {
       RecordTable table = snapshot.getTable();
       return new Position(
           new WeakReference<>(table),
           snapshot.getChangeCount(),
           table.getDerivedRowCount(),
-          table.getDerivedStates().sumSelectedRows(snapshot.getRowCount()));
+          table.getDerivedStates().sumSelectedRows(snapshot.getRowCount()),
+          table.evaluatedRowCount.get());
     }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ImageKeeper.class);
+
+  /** Evaluating a rule for this many rows takes a start up to 0.1 s. */
+  private static final long MIN_EVALUATED_ROWS = 1 << 20;
+
+  /** Rules are evaluated one after another, and one image should have many of them. */
+  private static final long MIN_VALUES_INTERVAL_MILLIS = 5000;
+
+  /** A stop leaves out the values that are not up to date within this time. */
+  private static final long CLOSING_VALUES_TIMEOUT_MILLIS = 3000;
+
+  volatile Replica.@Nullable ValueSource valueSource;
+
+  private final Environment environment;
+  private volatile long nextValuesAtMillis = Long.MIN_VALUE;
+  private volatile long valuesDeadlineMillis = Long.MAX_VALUE;
 
   private final @Nullable ImageStore store;
   private final CheckpointStore checkpoints;
@@ -57,6 +74,7 @@ final class ImageKeeper {
 
   ImageKeeper(Environment environment, CheckpointStore checkpoints, IndexLoader loader) {
     store = environment.pageAllocator() instanceof ImageStore images ? images : null;
+    this.environment = environment;
     this.checkpoints = checkpoints;
     this.loader = loader;
     minChangeCount = environment.limits().commitChanges();
@@ -97,12 +115,27 @@ final class ImageKeeper {
         || snapshot.getTable().getDerivedRowCount() - stored.derivedRowCount >= 2L * minChangeCount
         || snapshot.getTable().getDerivedStates().sumPublishedRows() - stored.derivedStateRowCount
             >= 2L * minChangeCount
+        || (snapshot.getTable().evaluatedRowCount.get() - stored.evaluatedRowCount
+                >= MIN_EVALUATED_ROWS
+            && (isClosing || environment.getMonotonicMillis() >= nextValuesAtMillis))
         || checkpoints.getCommitted().stream()
             .anyMatch(item -> item.getLastManifest().vector().countChanges() > stored.changeCount);
   }
 
+  /** Returns {@code snapshot} or a later one, whose values its table has if there is a source. */
+  synchronized ReplicaSnapshot storeValues(ReplicaSnapshot snapshot, Runnable checkCancelled) {
+    Replica.ValueSource source = valueSource;
+    return source == null || isClosed
+        ? snapshot
+        : source.storeValues(() -> {
+          checkCancelled.run();
+          return environment.getMonotonicMillis() > valuesDeadlineMillis;
+        });
+  }
+
   /**
-   * Replaces the image with {@code snapshot}, which must be no older. A failure is only logged.
+   * Replaces the image with {@code snapshot}, which must be no older, or with a later one. A
+   * failure is only logged.
    *
    * @param checkCancelled runs between pages, and may throw to abandon the work
    */
@@ -112,10 +145,12 @@ final class ImageKeeper {
     }
     Position written = Position.of(snapshot);
     try {
+      ReplicaSnapshot newest = storeValues(snapshot, checkCancelled);
+      written = Position.of(newest);
       // Syncing page by page leaves no large write-back for a commit's fsync to wait behind.
       IndexImage.writeImage(
           store,
-          snapshot,
+          newest,
           () -> {
             checkCancelled.run();
             return !isClosing;
@@ -124,10 +159,12 @@ final class ImageKeeper {
       LOG.warn("cannot store the index, so the next start may take longer: {}", e.getMessage());
     }
     position = written;
+    nextValuesAtMillis = environment.getMonotonicMillis() + MIN_VALUES_INTERVAL_MILLIS;
   }
 
   /** Writes a last image if one is due, without waiting for the disk. */
   void close(Supplier<ReplicaSnapshot> snapshots) {
+    valuesDeadlineMillis = environment.getMonotonicMillis() + CLOSING_VALUES_TIMEOUT_MILLIS;
     isClosing = true;
     synchronized (this) {
       ReplicaSnapshot snapshot = snapshots.get();

@@ -36,6 +36,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -96,6 +97,17 @@ public final class Replica {
      * @return an action for the apply thread, which runs just before the index is published
      */
     Runnable prepareIndex(ReplicaSnapshot compacted, RowMapping mapping);
+  }
+
+  /** Computes the {@link hometree.index.SnapshotValues} for an image or a compaction. */
+  @FunctionalInterface
+  public interface ValueSource {
+    /**
+     * Publishes the values of the newest snapshot, and returns that snapshot.
+     *
+     * @param shouldStop is asked between values, and may throw to abandon the work
+     */
+    ReplicaSnapshot storeValues(BooleanSupplier shouldStop);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -298,6 +310,10 @@ public final class Replica {
 
   RowPreparer createRowPreparer() {
     return rowPreparerFactory.get();
+  }
+
+  public void setValueSource(ValueSource source) {
+    storage.images.valueSource = source;
   }
 
   public void setIndexPreparer(IndexPreparer preparer) {

@@ -59,7 +59,7 @@ public final class ChangeLog {
   }
 
   /** Replaces the index with an equal one whose pages {@code store} has allocated. */
-  void moveIndex(ImageStore store) {
+  public void moveIndex(ImageStore store) {
     index = createIndex(store);
     changes.forEach(change -> applyChange(index, change));
   }

@@ -211,7 +211,7 @@ final class RandomHousehold {
     }
   }
 
-  private void applyRareChange() {
+  void applyRareChange() {
     int device = pickDevice();
     Volume volume =
         new Volume(pick(DEVICE_NAMES), ChangeLog.DEVICES.get(device), random.nextBoolean());

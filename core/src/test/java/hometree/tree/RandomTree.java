@@ -2,9 +2,13 @@ package hometree.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.codec.BodyCodec;
+import hometree.index.ImageStore;
+import hometree.index.IndexCompaction;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
+import hometree.model.Folder;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
@@ -36,12 +40,44 @@ public final class RandomTree {
   private final Random random;
   private final RandomHousehold household;
   private final List<Id> bulkFiles = new ArrayList<>();
-  private final TreeIndex index;
+  private TreeIndex index;
 
   public RandomTree(Random random, int fileCount) {
     this.random = random;
     household = new RandomHousehold(random, fileCount);
     index = createIndex(household.log::createSnapshot);
+  }
+
+  /** Moves the index to {@code store}, which later images then use. */
+  public void moveIndex(ImageStore store) {
+    household.log.moveIndex(store);
+  }
+
+  public TreeIndex getIndex() {
+    return index;
+  }
+
+  /** Continues as a new process does, from the image in {@code store} and the later changes. */
+  public void restart(ImageStore store) {
+    household.log.restoreIndex(store);
+    index = createIndex(household.log::createSnapshot);
+  }
+
+  /** Replaces the table with a compacted copy of {@code snapshot} and the later changes. */
+  public void compactTable(ReplicaSnapshot snapshot) {
+    IndexCompaction compaction = new IndexCompaction(snapshot);
+    index.prepareIndex(compaction.copySnapshot(() -> {}), compaction.getMapping(), () -> {}).run();
+    household.log.replaceTable(compaction);
+  }
+
+  /** Adds a folder at the root. */
+  public void addFolder(String name, String rule) {
+    household.log.create(0, BodyCodec.encodeFolder(Id.NONE, new Folder(name, rule, List.of())));
+  }
+
+  /** Changes the time zone, the reference date, a device or a volume. */
+  public void changeHousehold() {
+    household.applyRareChange();
   }
 
   public void applyRandomChanges(int count) {

@@ -20,10 +20,21 @@ public final class ListingCache {
   private long budgetBytes;
   private long usedBytes;
   private volatile boolean isRetired;
+  private volatile @Nullable StoredMatches storedMatches;
 
   public ListingCache(long budgetBytes, InstantSource clock) {
     this.budgetBytes = budgetBytes;
     this.clock = clock;
+  }
+
+  /** Returns the starting points of the rules that have no slot. */
+  public @Nullable StoredMatches findStoredMatches() {
+    return storedMatches;
+  }
+
+  /** The state of {@code matches} must be one from which the later users of this cache derive. */
+  public void setStoredMatches(StoredMatches matches) {
+    storedMatches = matches;
   }
 
   synchronized @Nullable CacheSlot findSlot(ListingKey key) {

@@ -99,10 +99,17 @@ public final class ListingLoader {
     return rule.showsCopies() ? matches : state.getCopyGroups().selectPreferredRows(matches);
   }
 
-  private DistinctMatches loadMatches(ListingKey.Matches key) {
+  DistinctMatches loadMatches(ListingKey.Matches key) {
     return (DistinctMatches)
-        loadMembership(
-            key, known -> DistinctMatches.compute(state, key.rule(), (DistinctMatches) known));
+        loadMembership(key, known -> computeMatches(key.rule(), (DistinctMatches) known));
+  }
+
+  private DistinctMatches computeMatches(Rule rule, @Nullable DistinctMatches cached) {
+    StoredMatches stored = cache.findStoredMatches();
+    DistinctMatches known = cached == null && stored != null ? stored.findMatches(rule) : cached;
+    return known != null && known.rowCount() == state.getRowCount()
+        ? known
+        : DistinctMatches.compute(state, rule, known);
   }
 
   private RoaringBitmap loadRows(ListingKey key) {

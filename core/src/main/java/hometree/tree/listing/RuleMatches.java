@@ -53,7 +53,16 @@ record RuleMatches(
             : null;
     if (rows == null) {
       rows = createEvaluator(state, rule, resolver).findMatchingRows(0);
+      if (state.folders.hasRule(rule)) {
+        state.table.evaluatedRowCount.addAndGet(state.getRowCount());
+      }
     }
+    return ofRows(state, rule, rows, resolver.resolvedPaths);
+  }
+
+  /** {@code rows} must be the matches of {@code rule} in {@code state}. */
+  static RuleMatches ofRows(
+      TreeState state, Rule rule, RoaringBitmap rows, Map<String, Integer> resolvedPaths) {
     return new RuleMatches(
         state.getRowCount(),
         rows,
@@ -62,7 +71,7 @@ record RuleMatches(
         state.annotations.getHiddenDirectories(),
         state.getCopyGroups().getVersion(),
         dependsOnCopies(state, rule),
-        resolver.resolvedPaths);
+        resolvedPaths);
   }
 
   private static boolean dependsOnCopies(TreeState state, Rule rule) {

@@ -169,9 +169,13 @@ public final class TreeState {
 
   /** Derives what every rule needs, and the members of the listings {@code keys}. */
   public void prepareListings(List<ListingKey> keys) {
-    getColumns();
-    getCopyGroups();
-    getClutter();
+    StoredMatches stored = cache.findStoredMatches();
+    // Stored matches need the values of their own state, which are cheaper to derive first.
+    for (TreeState state : stored == null ? List.of(this) : List.of(stored.state(), this)) {
+      state.getColumns();
+      state.getCopyGroups();
+      state.getClutter();
+    }
     keys.forEach(new ListingLoader(this, false)::loadListing);
   }
 

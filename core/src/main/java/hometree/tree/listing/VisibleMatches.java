@@ -1,5 +1,6 @@
 package hometree.tree.listing;
 
+import hometree.tree.clutter.Clutter;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.order.SharedBitmaps;
 import hometree.tree.rule.ClutterMode;
@@ -17,11 +18,9 @@ record VisibleMatches(
   /** {@code known} is the result in any snapshot, or null; unchanged containers are shared. */
   static VisibleMatches compute(
       TreeState state, Rule rule, RoaringBitmap matching, @Nullable VisibleMatches known) {
-    if (ClutterMode.isAlwaysIncluded(rule)) {
-      return new VisibleMatches(matching, Bitmaps.EMPTY, ClutterMode.INCLUDE, matching);
-    }
-    ClutterMode mode = state.getClutter().getMode(rule, new ContainerResolver(state));
-    RoaringBitmap clutter = state.getClutter().getRows();
+    VisibleMatches unfiltered = ofRows(state, rule, matching, matching);
+    ClutterMode mode = unfiltered.mode;
+    RoaringBitmap clutter = unfiltered.clutterRows;
     if (known == null || known.mode != mode || mode == ClutterMode.INCLUDE || clutter.isEmpty()) {
       return new VisibleMatches(matching, clutter, mode, mode.selectRows(matching, clutter));
     }
@@ -37,6 +36,17 @@ record VisibleMatches(
         clutter,
         mode,
         SharedBitmaps.unite(SharedBitmaps.subtract(known.rows, changed), added));
+  }
+
+  /** {@code rows} must be the visible ones of {@code matching} in {@code state}. */
+  static VisibleMatches ofRows(
+      TreeState state, Rule rule, RoaringBitmap matching, RoaringBitmap rows) {
+    if (ClutterMode.isAlwaysIncluded(rule)) {
+      return new VisibleMatches(matching, Bitmaps.EMPTY, ClutterMode.INCLUDE, rows);
+    }
+    Clutter clutter = state.getClutter();
+    return new VisibleMatches(
+        matching, clutter.getRows(), clutter.getMode(rule, new ContainerResolver(state)), rows);
   }
 
   /** Returns the number of matches that are left out because they are clutter. */

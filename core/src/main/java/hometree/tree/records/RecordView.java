@@ -37,7 +37,8 @@ import org.roaringbitmap.RoaringBitmapWriter;
  * may differ from an earlier view. Immutable; callers must not modify a returned bitmap.
  */
 public final class RecordView {
-  private static final String SEARCHABLE_RULE = "name:* show:copies";
+  /** The search whose matches are the set {@code searchable}. */
+  public static final String SEARCHABLE_RULE = "name:* show:copies";
 
   /**
    * The rows, of either view, that may differ.

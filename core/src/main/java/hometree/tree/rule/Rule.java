@@ -222,6 +222,11 @@ public final class Rule {
     return canonicalText.hashCode();
   }
 
+  /** Returns a text that only equal rules share. */
+  public String formatIdentity() {
+    return listsDirectories + " " + excludesByCopies + " " + canonicalText;
+  }
+
   /** Returns the canonical text, from which the same method parses an equal rule. */
   @Override
   public String toString() {

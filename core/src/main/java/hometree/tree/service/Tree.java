@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point to the tree of one replica. Thread-safe. */
@@ -48,6 +49,7 @@ public final class Tree implements AutoCloseable {
   private final Job usageJob;
   private final Job expiryJob;
   private final LegacyFolderEdits legacyFolderEdits;
+  private volatile Supplier<ValueWriter> valueWriterFactory = () -> (_, _, _) -> {};
 
   /** Creates a tree that uses no thread and does no work ahead of requests. */
   public Tree(Replica replica) {
@@ -92,6 +94,7 @@ public final class Tree implements AutoCloseable {
     replica.addListener(listener);
     replica.setIndexPreparer((compacted, mapping) ->
         index.prepareIndex(compacted, mapping, replica.getMaintenancePacer()::yieldIfDue));
+    replica.setValueSource(shouldStop -> index.storeValues(valueWriterFactory.get(), shouldStop));
     replica.setRowPreparerFactory(index::createRowPreparer);
     replica.prepareSalvage(id -> {
       Anchor anchor = Anchor.describeEntry(replica.getSnapshot(), id);
@@ -144,6 +147,16 @@ public final class Tree implements AutoCloseable {
   /** Returns the copies in the newest snapshot for which they are known, or null. Never waits. */
   public @Nullable CopyGroups findRecentCopyGroups() {
     return index.findRecentCopyGroups();
+  }
+
+  /** {@code factory} is called before the snapshot that its writer receives is taken. */
+  public void setValueWriterFactory(Supplier<ValueWriter> factory) {
+    valueWriterFactory = factory;
+  }
+
+  /** See {@link TreeIndex#findStoredTree}. */
+  public TreeIndex.@Nullable StoredTree findStoredTree() {
+    return index.findStoredTree();
   }
 
   public TreeEditor getEditor() {

@@ -3,19 +3,24 @@ package hometree.tree.service;
 import hometree.index.ReadEpochs;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.RowMapping;
+import hometree.index.SnapshotValues;
 import hometree.model.DeviceId;
 import hometree.replica.RowPreparer;
 import hometree.runtime.HeapShare;
 import hometree.runtime.ResourceBudget;
+import hometree.tree.RecordSource;
 import hometree.tree.TreeReader;
 import hometree.tree.TreeView;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.listing.ListingCache;
+import hometree.tree.listing.StoredMatches;
 import hometree.tree.listing.TreeState;
 import hometree.tree.order.Segments;
 import hometree.tree.page.CursorStore;
 import hometree.tree.page.CursorStores;
+import hometree.tree.records.RecordView;
+import hometree.tree.rule.Rule;
 import hometree.tree.view.ScopeCache;
 import hometree.tree.view.SnapshotView;
 import java.lang.ref.SoftReference;
@@ -28,10 +33,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a sequence of snapshots with their states, caches and cursors. Thread-safe. */
 public final class TreeIndex {
+  /** The values of an image or a compaction, and the whole tree of their snapshot. */
+  public record StoredTree(RecordSource source, SnapshotValues values) {}
 
   /** A request catches up on this many rows in about a millisecond. */
   private static final int MAX_UNPREPARED_ROWS = 256;
@@ -171,10 +179,44 @@ public final class TreeIndex {
     return state == null ? null : state.copyIndex.findNewestGroups();
   }
 
+  /**
+   * Publishes the {@link SnapshotValues} of the newest snapshot, and returns it. They have the
+   * known matches of the folders' rules and what {@code writer} adds, until {@code shouldStop}.
+   * Calls must not overlap.
+   */
+  public ReplicaSnapshot storeValues(ValueWriter writer, BooleanSupplier shouldStop) {
+    TreeState state = getState();
+    StoredMatches matches = new StoredMatches(state, new SnapshotValues(state.snapshot));
+    Stream.concat(
+            Stream.of(Rule.parseSearch(RecordView.SEARCHABLE_RULE)),
+            state.folders.listRules().stream())
+        .takeWhile(_ -> !shouldStop.getAsBoolean())
+        .forEach(matches::storeIfKnown);
+    if (!shouldStop.getAsBoolean()) {
+      writer.writeValues(
+          new SnapshotView(state, cursors).getRecordSource(), matches.values(), shouldStop);
+    }
+    matches.values().publish();
+    state.cache.setStoredMatches(matches);
+    return state.snapshot;
+  }
+
+  /** Returns the last values of the newest table, or null. */
+  public @Nullable StoredTree findStoredTree() {
+    StoredMatches stored = getState().cache.findStoredMatches();
+    return stored == null
+        ? null
+        : new StoredTree(
+            new SnapshotView(stored.state(), cursors).getRecordSource(), stored.values());
+  }
+
   /** Derives the state of a compacted table, and returns the action that offers it to requests. */
   public Runnable prepareIndex(
       ReplicaSnapshot compacted, RowMapping mapping, Runnable checkCancelled) {
     TreeState suspended = suspendedState.get();
+    if (compacted.getTable().findValues() == null) {
+      StoredMatches.adoptValues(compacted, mapping);
+    }
     TreeState state =
         suspended != null && suspended.table.equals(compacted.getTable())
             ? deriveState(suspended, compacted)
@@ -227,6 +269,13 @@ public final class TreeIndex {
       RowColumns columns = new RowColumns(snapshot.getTable(), workers);
       segments = new Segments(columns, snapshot.getHousehold().timeZone());
     }
-    return new TreeState(null, snapshot, segments, new ListingCache(cacheBytes, clock), viewer);
+    ListingCache cache = new ListingCache(cacheBytes, clock);
+    SnapshotValues values = snapshot.getTable().findValues();
+    if (values == null || values.getSnapshot().getRowCount() > snapshot.getRowCount()) {
+      return new TreeState(null, snapshot, segments, cache, viewer);
+    }
+    TreeState stored = new TreeState(null, values.getSnapshot(), segments, cache, viewer);
+    cache.setStoredMatches(new StoredMatches(stored, values));
+    return deriveState(stored, snapshot);
   }
 }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -163,6 +164,14 @@ public final class FolderTree {
   /** Returns whether a shown folder has {@code rule}. */
   public boolean hasRule(Rule rule) {
     return rules.contains(rule);
+  }
+
+  /** Returns the distinct rules of the shown folders. */
+  public List<Rule> listRules() {
+    return rules.stream()
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(Rule::toString))
+        .toList();
   }
 
   /** Returns the number of folder records that are shown. */

@@ -3,6 +3,7 @@ package hometree.api.offline;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.ChangeFeed;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.tree.records.RecordView;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -45,6 +46,20 @@ final class BlockAnnotations {
     this.rows = rows;
     this.buckets = buckets;
     retainedEntries = new SoftReference<>(entries);
+  }
+
+  /** Reverses {@link #writeTo}, for the same records in any table. */
+  static BlockAnnotations readFrom(ByteReader input, ReplicaSnapshot snapshot) {
+    int[] rows = new int[input.readCount(Integer.MAX_VALUE)];
+    Arrays.setAll(rows, _ -> snapshot.findRow(input.readCount(Integer.MAX_VALUE)));
+    return new BlockAnnotations(
+        rows, input.readList(item -> new Part(item.readBytes())), new byte[0]);
+  }
+
+  void writeTo(ByteWriter output, ReplicaSnapshot snapshot) {
+    output.writeVarint(rows.length);
+    IntStream.of(rows).map(snapshot.getTable()::getRecord).forEach(output::writeVarint);
+    output.writeList(buckets, (item, bucket) -> item.writeBytes(bucket.loadBytes()));
   }
 
   /**

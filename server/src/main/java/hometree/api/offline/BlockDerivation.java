@@ -1,7 +1,6 @@
 package hometree.api.offline;
 
 import hometree.tree.records.RecordView;
-import java.lang.ref.SoftReference;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -10,17 +9,10 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Derives the blocks of one view from their previous versions. Thread-safe. */
 final class BlockDerivation {
-  /**
-   * @param values the result of {@link BlockEncoder}
-   * @param rows the result of {@link BlockKey#listRows}, while the heap has room
-   */
-  record Block(Part values, BlockAnnotations annotations, SoftReference<int[]> rows) {
-    int[] loadRows(BlockKey key, RecordView view) {
-      return Objects.requireNonNullElseGet(rows.get(), () -> key.listRows(view, new IdSet()));
-    }
-
-    SegmentSource openRows(BlockKey key, RecordView view) {
-      return SegmentEncoder.openRows(view.getState(), () -> loadRows(key, view));
+  /** {@code values} is the result of {@link BlockEncoder}. */
+  record Block(Part values, BlockAnnotations annotations, BlockRows rows) {
+    SegmentSource openRows(RecordView view) {
+      return SegmentEncoder.openRows(view.getState(), () -> rows.loadRows(view));
     }
   }
 
@@ -52,15 +44,15 @@ final class BlockDerivation {
     return new Block(
         Part.reuseOrCreate(old == null ? null : old.values(), values),
         annotations.advanceTo(view, selectAnnotated(rows, ranks), annotationRows),
-        new SoftReference<>(rows));
+        new BlockRows(key, rows));
   }
 
   /** As {@link #deriveBlock}, if only annotations have changed. */
-  @Nullable Block deriveAnnotations(BlockKey key, @Nullable Block old) {
+  @Nullable Block deriveAnnotations(@Nullable Block old) {
     if (old == null) {
       return null;
     }
-    int[] rows = old.loadRows(key, view);
+    int[] rows = old.rows().loadRows(view);
     return new Block(
         old.values(),
         old.annotations()

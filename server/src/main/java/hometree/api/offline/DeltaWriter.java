@@ -107,7 +107,7 @@ final class DeltaWriter {
       return List.of();
     }
     List<Frame> frames = new ArrayList<>();
-    frames.add(new Frame(key.formatPartKey(), block.values(), block.openRows(key, view)));
+    frames.add(new Frame(key.formatPartKey(), block.values(), block.openRows(view)));
     List<Part> buckets = block.annotations().buckets;
     for (int bucket = 0; bucket < buckets.size(); bucket++) {
       frames.add(

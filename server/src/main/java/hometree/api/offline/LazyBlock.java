@@ -35,6 +35,11 @@ final class LazyBlock {
     this.derivation = derivation;
   }
 
+  LazyBlock(BlockKey key, Block block) {
+    this(key, false, false, () -> block);
+    loadBlock();
+  }
+
   boolean isDerived() {
     return derivation == null;
   }

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,8 @@ final class Part {
   private static final int DIGEST_BYTES = 9;
   private static final int MAX_CACHED_FRAMES = 4;
 
-  final byte[] bytes;
   final String digest;
+  private final Supplier<byte[]> bytes;
 
   /** A null {@code position} stands for a phone that has none of the entries. */
   private record CachedFrame(
@@ -32,15 +33,25 @@ final class Part {
   private final List<CachedFrame> cachedFrames = new ArrayList<>(0);
 
   Part(byte[] bytes) {
-    this.bytes = bytes;
-    digest =
+    this(
         Base64.getEncoder()
-            .encodeToString(Arrays.copyOf(Sha256.computeDigest(bytes), DIGEST_BYTES));
+            .encodeToString(Arrays.copyOf(Sha256.computeDigest(bytes), DIGEST_BYTES)),
+        () -> bytes);
+  }
+
+  Part(String digest, Supplier<byte[]> bytes) {
+    this.digest = digest;
+    this.bytes = bytes;
+  }
+
+  byte[] loadBytes() {
+    return bytes.get();
   }
 
   /** An equal part keeps its frames. */
   static Part reuseOrCreate(@Nullable Part old, byte[] bytes) {
-    return old != null && Arrays.equals(old.bytes, bytes) ? old : new Part(bytes);
+    Part part = new Part(bytes);
+    return old != null && old.digest.equals(part.digest) ? old : part;
   }
 
   /**
@@ -62,7 +73,7 @@ final class Part {
       SegmentSource.Segment segment =
           ranks.isEmpty() ? SegmentSource.Segment.EMPTY : source.encodeSegment(ranks);
       List<Section> sections = new ArrayList<>();
-      ByteWriter values = new ByteWriter().writeBytes(bytes);
+      ByteWriter values = new ByteWriter().writeBytes(loadBytes());
       sections.add(new Section(values.writeBytes(BlockEncoder.encodeRuns(ranks)).toByteArray()));
       sections.addAll(segment.sections());
       frame = new CompressedFrame(key, digest, sections, segment.payload());

@@ -7,6 +7,7 @@ import hometree.tree.RecordSource;
 import hometree.tree.records.RecordView;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -48,6 +49,18 @@ final class PartIndex {
   private final AtomicBoolean hasWorkers = new AtomicBoolean();
 
   PartIndex(RecordSource source, @Nullable PartIndex previous) {
+    this(source, previous, null);
+  }
+
+  /** Returns the index of {@code source}, whose blocks are known to be {@code blocks}. */
+  static PartIndex ofBlocks(RecordSource source, Map<BlockKey, Block> blocks) {
+    return new PartIndex(source, null, blocks);
+  }
+
+  private PartIndex(
+      RecordSource source,
+      @Nullable PartIndex previous,
+      @Nullable Map<BlockKey, Block> knownBlocks) {
     view = new RecordView(source, previous == null ? null : previous.view);
     HouseholdZone zone = view.getState().getZone();
     context =
@@ -58,7 +71,12 @@ final class PartIndex {
         Part.reuseOrCreate(
             previous == null ? null : previous.outline, OutlineEncoder.encodeOutline(view));
     RecordView.Difference difference = view.getDifference();
-    if (previous == null || difference == null) {
+    if (knownBlocks != null) {
+      knownBlocks.forEach((key, block) -> blocks.put(key, new LazyBlock(key, block)));
+    } else if (previous == null || difference == null) {
+      if (!view.isScoped()) {
+        view.getState().table.evaluatedRowCount.addAndGet(view.getState().getRowCount());
+      }
       replaceBlocks(new RecordView.Difference(view.getVisibleRows(), new RoaringBitmap()));
     } else {
       blocks.putAll(previous.blocks);
@@ -132,7 +150,7 @@ final class PartIndex {
                 Block old = previous == null ? null : previous.loadBlock();
                 return hasNewValues
                     ? derivation.deriveBlock(key, old)
-                    : derivation.deriveAnnotations(key, old);
+                    : derivation.deriveAnnotations(old);
               }));
     }
   }

@@ -8,6 +8,8 @@ import hometree.runtime.LoadSignal;
 import hometree.runtime.WorkClass;
 import hometree.tree.TreeReader;
 import hometree.tree.listing.TreeState;
+import hometree.tree.service.TreeIndex.StoredTree;
+import hometree.tree.service.ValueWriter;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,13 @@ public final class PartIndexCache implements AutoCloseable {
     private final AtomicReference<@Nullable PartIndex> latest = new AtomicReference<>();
 
     /** The requests that have waited for one derivation share the next one. */
-    synchronized PartIndex loadIndex(ReplicaSnapshot required, Supplier<TreeReader> openView) {
+    synchronized PartIndex loadIndex(
+        ReplicaSnapshot required,
+        Supplier<@Nullable PartIndex> readStored,
+        Supplier<TreeReader> openView) {
+      if (latest.get() == null) {
+        latest.set(readStored.get());
+      }
       PartIndex index = latest.get();
       if (index == null
           || !index.view.getState().table.equals(required.getTable())
@@ -71,6 +79,7 @@ public final class PartIndexCache implements AutoCloseable {
   }
 
   public void start() {
+    node.getTree().setValueWriterFactory(this::createValueWriter);
     node.getReplica().addListener(this::observeSnapshot);
     observeSnapshot(node.getReplica().getSnapshot());
   }
@@ -86,6 +95,7 @@ public final class PartIndexCache implements AutoCloseable {
         .computeIfAbsent(grant.folderIds(), _ -> new Slot())
         .loadIndex(
             node.getReplica().getSnapshot(),
+            () -> grant.isScoped() ? null : StoredBlocks.readIndex(node.getTree().findStoredTree()),
             () ->
                 grant.isScoped()
                     ? node.getTree().getScopedView(grant.folderIds())
@@ -97,9 +107,8 @@ public final class PartIndexCache implements AutoCloseable {
    * Otherwise returns null.
    */
   @Nullable EarlyRows startDerivation(Grant grant) {
-    PartIndex index = findIndex(grant);
     ReplicaSnapshot snapshot = node.getReplica().getSnapshot();
-    if (grant.isScoped() || !hasBacklog(index == null ? null : index.view.getState(), snapshot)) {
+    if (grant.isScoped() || !hasBacklog(findKnownState(), snapshot)) {
       return null;
     }
     synchronized (this) {
@@ -111,6 +120,35 @@ public final class PartIndexCache implements AutoCloseable {
       }
       return rows;
     }
+  }
+
+  /** Returns the state of the newest blocks of the whole tree, cached or stored. */
+  private @Nullable TreeState findKnownState() {
+    PartIndex index = findIndex(Grant.UNLIMITED);
+    if (index != null) {
+      return index.view.getState();
+    }
+    StoredTree stored = node.getTree().findStoredTree();
+    return stored != null && StoredBlocks.hasBlocks(stored) ? stored.source().state() : null;
+  }
+
+  /**
+   * An index can only be updated to a later snapshot, so the writer starts from the present one.
+   */
+  private ValueWriter createValueWriter() {
+    Slot slot = slotsByFolderIds.computeIfAbsent(List.of(), _ -> new Slot());
+    PartIndex latest = slot.latest.get();
+    return (source, values, shouldStop) -> {
+      PartIndex known =
+          latest == null && listPairedGrants.get().stream().anyMatch(grant -> !grant.isScoped())
+              ? StoredBlocks.readIndex(node.getTree().findStoredTree())
+              : latest;
+      if (known != null) {
+        PartIndex index = new PartIndex(source, known);
+        slot.latest.compareAndSet(latest, index);
+        StoredBlocks.writeBlocks(index, values, shouldStop);
+      }
+    };
   }
 
   private static boolean hasBacklog(@Nullable TreeState state, ReplicaSnapshot snapshot) {

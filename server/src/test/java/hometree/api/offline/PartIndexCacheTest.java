@@ -1,19 +1,58 @@
 package hometree.api.offline;
 
 import static hometree.testing.Waiting.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.api.TestDevice;
+import hometree.codec.BodyCodec;
 import hometree.http.Grant;
+import hometree.model.Body;
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.model.Volume;
+import hometree.replica.Replica;
+import hometree.tree.records.RecordView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PartIndexCacheTest {
   private static final int FILE_COUNT = 1500;
+
+  /** A device with fewer changes writes no image. */
+  private static final int IMAGE_FILE_COUNT = 17_000;
+
+  @Test
+  void restartedDeviceEvaluatesNoRuleForAPhone(@TempDir Path directory) {
+    TestDevice first = TestDevice.createHousehold(directory.resolve("home"), "nas");
+    Replica replica = first.node().getReplica();
+    Volume volume = new Volume("disk", replica.getDeviceId(), true);
+    Id disk = replica.write(transaction -> transaction.create(BodyCodec.encodeVolume(volume)));
+    replica.write(transaction ->
+        IntStream.range(0, IMAGE_FILE_COUNT)
+            .mapToObj(number -> Body.of(RecordType.FILE, disk, ("f" + number).getBytes(UTF_8)))
+            .map(transaction::create)
+            .toList());
+    first.node().getTree().getEditor().putFolder("/Sevens", "name:*7?7*", List.of());
+    try (PartIndexCache cache = new PartIndexCache(first.node(), List::of)) {
+      cache.start();
+      cache.loadIndex(Grant.UNLIMITED);
+    }
+    assertThat(replica.getSnapshot().getTable().evaluatedRowCount).hasPositiveValue();
+
+    try (TestDevice device = first.restart();
+        PartIndexCache cache = new PartIndexCache(device.node(), List::of)) {
+      RecordView view = cache.loadIndex(Grant.UNLIMITED).view;
+
+      assertThat(view.getVisibleRows().getCardinality()).isEqualTo(IMAGE_FILE_COUNT);
+      assertThat(view.getState().table.evaluatedRowCount).hasValue(0);
+    }
+  }
 
   @Test
   void derivesThePairedClientsBlocksBeforeAnyRequest(@TempDir Path directory) throws IOException {
