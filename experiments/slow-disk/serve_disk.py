@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Serves IMAGE at the regular file MOUNT_POINT through FUSE, as a disk with one head."""
+"""Serves IMAGE at the regular file MOUNT_POINT through FUSE, as a disk with one head.
+
+Usage: serve_disk.py IMAGE MOUNT_POINT [SEEKS_PER_SECOND]
+"""
 import ctypes
 import errno
 import os
@@ -7,14 +10,14 @@ import struct
 import sys
 import time
 
-SEEK_SECONDS = 0.005
+DEFAULT_SEEKS_PER_SECOND = 200
 FLUSH_SECONDS = 0.015
 BYTES_PER_SECOND = 150e6
 FORGET, GETATTR, OPEN, READ, WRITE, STATFS = 2, 3, 14, 15, 16, 17
 RELEASE, FSYNC, FLUSH, INIT, INTERRUPT = 18, 20, 25, 26, 36
 
 
-def serve_requests(device, image):
+def serve_requests(device, image, seek_seconds):
     head_offset = 0
     while True:
         request = os.read(device, 2 << 20)
@@ -31,7 +34,7 @@ def serve_requests(device, image):
             reply = bytes(80)
         elif opcode in (READ, WRITE):
             offset, size = struct.unpack_from("QI", request, 48)
-            time.sleep((offset != head_offset) * SEEK_SECONDS + size / BYTES_PER_SECOND)
+            time.sleep((offset != head_offset) * seek_seconds + size / BYTES_PER_SECOND)
             head_offset = offset + size
             if opcode == READ:
                 reply = os.pread(image, size, offset)
@@ -47,14 +50,14 @@ def serve_requests(device, image):
 
 
 def main():
-    image_path, mount_point = sys.argv[1:]
+    image_path, mount_point, seeks_per_second = [*sys.argv[1:], DEFAULT_SEEKS_PER_SECOND][:3]
     device = os.open("/dev/fuse", os.O_RDWR)
     options = f"fd={device},rootmode=100600,user_id=0,group_id=0,allow_other"
     if ctypes.CDLL(None, use_errno=True).mount(b"slow-disk", mount_point.encode(), b"fuse", 0, options.encode()):
         raise OSError(ctypes.get_errno(), f"cannot mount {mount_point}")
     print("mounted", flush=True)
     try:
-        serve_requests(device, os.open(image_path, os.O_RDWR))
+        serve_requests(device, os.open(image_path, os.O_RDWR), 1 / float(seeks_per_second))
     except OSError as failure:
         if failure.errno != errno.ENODEV:
             raise

@@ -68,7 +68,17 @@ public final class NamespaceNetwork {
 
   /** Runs {@code ./hometree arguments} in a new network namespace and returns its exit code. */
   public static int runInPrivateNamespace(List<String> arguments) throws IOException {
-    List<String> command = new ArrayList<>(UNSHARE);
+    return runInNamespaces(UNSHARE, arguments);
+  }
+
+  /** As {@link #runInPrivateNamespace}, also with private mounts of disks. Needs root. */
+  public static int runWithPrivateMounts(List<String> arguments) throws IOException {
+    return runInNamespaces(List.of("unshare", "--net", "--mount"), arguments);
+  }
+
+  private static int runInNamespaces(List<String> prefix, List<String> arguments)
+      throws IOException {
+    List<String> command = new ArrayList<>(prefix);
     command.add(ProductLauncher.findHarnessScript().toString());
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command).inheritIO();

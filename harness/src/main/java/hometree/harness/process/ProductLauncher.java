@@ -32,7 +32,7 @@ public final class ProductLauncher {
   }
 
   /** Returns the script that started this JVM, which may differ from the one under test. */
-  static Path findHarnessScript() {
+  public static Path findHarnessScript() {
     String script = System.getenv("HOMETREE_LAUNCHER");
     return script == null ? findScript() : Path.of(script);
   }

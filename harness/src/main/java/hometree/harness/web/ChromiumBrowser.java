@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -27,6 +28,13 @@ import org.openqa.selenium.remote.http.ClientConfig;
 public final class ChromiumBrowser extends Browser {
   /** A script of a benchmark can wait for a whole sync. */
   private static final Duration CONFINED_TIMEOUT = Duration.ofMinutes(30);
+
+  /** Warns at each start that it lacks DevTools bindings, which this class does not use. */
+  private static final Logger DEVTOOLS_LOGGER = Logger.getLogger("org.openqa.selenium.devtools");
+
+  static {
+    DEVTOOLS_LOGGER.setLevel(Level.SEVERE);
+  }
 
   public ChromiumBrowser(Path downloadDirectory) {
     this(findProgram("chromium"), downloadDirectory, List.of(), Map.of());
@@ -45,21 +53,19 @@ public final class ChromiumBrowser extends Browser {
    * which resolves {@code hostName} to loopback.
    */
   public static ChromiumBrowser startInHome(Path homeDirectory, String hostName) {
-    return startInHome(findProgram("chromium"), homeDirectory, hostName + " 127.0.0.1", List.of());
+    return startInHome(
+        findProgram("chromium"), homeDirectory, Map.of(hostName, "127.0.0.1"), List.of());
   }
 
   /**
    * As {@link #startInHome(Path, String)}, with a phone's screen. {@code launcher} starts Chromium
-   * in another network namespace, in which {@code hostName} resolves to {@code address}.
+   * in another network namespace, in which only the names of {@code addressesByName} resolve.
    */
   public static ChromiumBrowser startConfined(
-      Path homeDirectory, String hostName, String address, Path launcher) {
+      Path homeDirectory, Map<String, String> addressesByName, Path launcher) {
     ChromiumBrowser browser =
         startInHome(
-            launcher.toFile(),
-            homeDirectory,
-            hostName + " " + address,
-            List.of("--remote-debugging-pipe"));
+            launcher.toFile(), homeDirectory, addressesByName, List.of("--remote-debugging-pipe"));
     browser.getDriver().manage().timeouts().scriptTimeout(CONFINED_TIMEOUT);
     browser.setViewport(400, 800);
     return browser;
@@ -89,11 +95,15 @@ public final class ChromiumBrowser extends Browser {
   }
 
   private static ChromiumBrowser startInHome(
-      File binary, Path homeDirectory, String hostMapping, List<String> arguments) {
+      File binary,
+      Path homeDirectory,
+      Map<String, String> addressesByName,
+      List<String> arguments) {
     List<String> allArguments = new ArrayList<>(arguments);
     allArguments.add("--user-data-dir=" + homeDirectory.resolve("profile"));
-    allArguments.add(
-        "--host-resolver-rules=MAP " + hostMapping + ", EXCLUDE *.localhost, MAP * ~NOTFOUND");
+    StringBuilder rules = new StringBuilder();
+    addressesByName.forEach((name, address) -> rules.append("MAP " + name + " " + address + ", "));
+    allArguments.add("--host-resolver-rules=" + rules + "EXCLUDE *.localhost, MAP * ~NOTFOUND");
     allArguments.add("--no-proxy-server");
     return new ChromiumBrowser(
         binary,

@@ -20,19 +20,23 @@ public final class RealVolume implements GeneratedVolume {
   private static final int MAX_TEXT_LINES = 20;
 
   private final Path directory;
-  private VolumeModel model;
+  private final boolean isSparse;
+  private VolumeModel model = VolumeModel.build(VolumeSpec.ofSize(0, 0));
 
-  private RealVolume(Path directory, VolumeModel model) {
-    this.directory = directory.toAbsolutePath();
-    this.model = model;
+  private RealVolume(Path directory, VolumeSpec spec, boolean isSparse) {
+    this.directory = Directories.createRecursively(directory.toAbsolutePath());
+    this.isSparse = isSparse;
+    updateDisk(VolumeModel.build(spec));
   }
 
   /** Writes the files of {@code spec} under {@code directory}, in parallel. */
   public static RealVolume create(Path directory, VolumeSpec spec) {
-    RealVolume volume = new RealVolume(directory, VolumeModel.build(VolumeSpec.ofSize(0, 0)));
-    Directories.createRecursively(directory);
-    volume.updateDisk(VolumeModel.build(spec));
-    return volume;
+    return new RealVolume(directory, spec, false);
+  }
+
+  /** As {@link #create}, with the names and the content of {@link SparseFiles}. */
+  public static RealVolume createSparse(Path directory, VolumeSpec spec) {
+    return new RealVolume(directory, spec, true);
   }
 
   @Override
@@ -61,7 +65,9 @@ public final class RealVolume implements GeneratedVolume {
   }
 
   private Path resolveFile(VolumeModel owner, GeneratedFile file) {
-    return Path.of(directory + owner.getFilePath(file));
+    return Path.of(
+        directory + owner.getDirectoryPath(file.directory()),
+        isSparse ? SparseFiles.formatName(file) : file.name());
   }
 
   private void updateDisk(VolumeModel next) {
@@ -103,8 +109,12 @@ public final class RealVolume implements GeneratedVolume {
 
   private void writeFile(VolumeModel owner, GeneratedFile file) throws IOException {
     Path path = resolveFile(owner, file);
-    Files.write(
-        path, file.kind() == FileKind.PHOTO ? SamplePictures.createJpeg(file) : createText(file));
+    if (isSparse) {
+      SparseFiles.writeContent(path, file);
+    } else {
+      Files.write(
+          path, file.kind() == FileKind.PHOTO ? SamplePictures.createJpeg(file) : createText(file));
+    }
     Files.setLastModifiedTime(path, FileTime.fromMillis(file.modifiedMillis()));
   }
 

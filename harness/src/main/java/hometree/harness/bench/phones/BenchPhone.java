@@ -16,13 +16,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.openqa.selenium.WebDriverException;
 
 /** One browser profile with its link and its CPU quota. The profile outlives the browser. */
 final class BenchPhone implements AutoCloseable {
@@ -30,6 +32,11 @@ final class BenchPhone implements AutoCloseable {
 
   /** Chromium's own start is not the page's work, and goes on after its first tab responds. */
   private static final Duration START_DURATION = Duration.ofSeconds(3);
+
+  private static final Map<String, String> ADDRESSES_BY_NAME =
+      Map.of(
+          PhoneHousehold.HOST_NAME, PhoneNetwork.NAS_ADDRESS,
+          PhoneHousehold.DESKTOP_HOST_NAME, PhoneNetwork.DESKTOP_ADDRESS);
 
   final String name;
   final PhoneNetwork.Link link;
@@ -81,18 +88,52 @@ final class BenchPhone implements AutoCloseable {
 
   /** Starts the browser again, and returns the milliseconds from navigation until it lists. */
   long launchPage(String path) {
+    restartBrowser();
+    openPage(path);
+    return evaluateNumber("probe.firstPageMillis");
+  }
+
+  /** Kills the browser, and starts one that has no page. */
+  void restartBrowser() {
     close();
     startBrowser();
+  }
+
+  /** As {@link #restartBrowser}, but without the quota, for work that is not measured. */
+  void restartUnlimited() {
+    close();
+    startProcesses();
+  }
+
+  /** Returns once the page has loaded, which is before it lists. */
+  void openPage(String path) {
+    getBrowser().navigateTo(readPageUrl() + "#/files?path=" + ApiClient.encodeParameter(path));
+  }
+
+  /** Opens the page, and kills the browser {@code duration} after the start of that. */
+  void visitPage(String path, Duration duration) {
+    CompletableFuture<Void> kill =
+        CompletableFuture.runAsync(
+            this::killProcesses,
+            CompletableFuture.delayedExecutor(duration.toMillis(), TimeUnit.MILLISECONDS));
+    long deadlineNanos = System.nanoTime() + duration.toNanos();
     try {
-      getBrowser()
-          .navigateTo(
-              Files.readString(directory.resolve("url"))
-                  + "#/files?path="
-                  + ApiClient.encodeParameter(path));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      openPage(path);
+    } catch (WebDriverException e) {
+      if (System.nanoTime() - deadlineNanos < 0) {
+        throw e;
+      }
+    } finally {
+      kill.join();
     }
-    return evaluateNumber("probe.firstPageMillis");
+    close();
+  }
+
+  /** Returns the result of {@code probe.readStoredParts} in a new browser, which runs no page. */
+  JsonNode readStoredParts() {
+    restartUnlimited();
+    getBrowser().navigateTo(readPageUrl() + "main.js");
+    return evaluateJson("probe.readStoredParts()");
   }
 
   /** Starts one of the waits of {@code probe.js}, whose time {@link #finishWait} returns. */
@@ -108,8 +149,12 @@ final class BenchPhone implements AutoCloseable {
 
   /** As {@link #finishWait} for {@code waitForNote}, with the events that have led to its end. */
   JsonNode finishNoteWait() {
-    return Json.decode(
-        evaluateText("probe.wait.then(() => probe.listEvents())").getBytes(UTF_8), JsonNode.class);
+    return evaluateJson("probe.wait.then(() => probe.listEvents())");
+  }
+
+  /** As {@link #finishNoteWait()}. After {@code timeout}, the events say that it has expired. */
+  JsonNode finishNoteWait(Duration timeout) {
+    return evaluateJson("probe.finishWait(" + timeout.toMillis() + ")");
   }
 
   long readThrottledMillis() {
@@ -174,9 +219,7 @@ final class BenchPhone implements AutoCloseable {
   /** Kills the browser, as a phone does, so that only what it has stored durably remains. */
   @Override
   public void close() {
-    List<ProcessHandle> processes = quota.listProcesses();
-    processes.forEach(ProcessHandle::destroyForcibly);
-    quota.setLimit(0);
+    killProcesses();
     Concurrency.waitUntil(
         "the end of " + name, Duration.ofSeconds(60), () -> quota.listProcesses().isEmpty());
     if (browser != null) {
@@ -185,10 +228,27 @@ final class BenchPhone implements AutoCloseable {
     }
   }
 
+  private void killProcesses() {
+    quota.listProcesses().forEach(ProcessHandle::destroyForcibly);
+    quota.setLimit(0);
+  }
+
+  private String readPageUrl() {
+    try {
+      return Files.readString(directory.resolve("url"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void startBrowser() {
-    browser =
-        ChromiumBrowser.startConfined(
-            directory, PhoneHousehold.HOST_NAME, PhoneNetwork.NAS_ADDRESS, launcher);
+    startProcesses();
+    Concurrency.sleep(START_DURATION);
+    quota.setLimit(settings.cpuPercent);
+  }
+
+  private void startProcesses() {
+    browser = ChromiumBrowser.startConfined(directory, ADDRESSES_BY_NAME, launcher);
     try (InputStream input = BenchPhone.class.getResourceAsStream("probe.js")) {
       browser.addPageScript(new String(Objects.requireNonNull(input).readAllBytes(), UTF_8));
     } catch (IOException e) {
@@ -197,8 +257,6 @@ final class BenchPhone implements AutoCloseable {
     if (settings.profiles) {
       browser.startProfile();
     }
-    Concurrency.sleep(START_DURATION);
-    quota.setLimit(settings.cpuPercent);
   }
 
   private static String readProcessType(ProcessHandle process) {
@@ -213,6 +271,10 @@ final class BenchPhone implements AutoCloseable {
 
   private long evaluateNumber(String expression) {
     return ((Number) getBrowser().evaluateScript("return " + expression)).longValue();
+  }
+
+  private JsonNode evaluateJson(String expression) {
+    return Json.decode(evaluateText(expression).getBytes(UTF_8), JsonNode.class);
   }
 
   private String evaluateText(String expression) {

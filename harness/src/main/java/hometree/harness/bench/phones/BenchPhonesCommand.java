@@ -13,11 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -38,7 +40,8 @@ public final class BenchPhonesCommand implements Callable<Integer> {
     EDIT,
     TABLET,
     CRAWL,
-    OFFLINE;
+    OFFLINE,
+    HOME;
 
     @Override
     public String toString() {
@@ -56,6 +59,7 @@ public final class BenchPhonesCommand implements Callable<Integer> {
   List<Scenario> scenarios;
 
   @Mixin PhoneSettings settings;
+  @Mixin HomeSettings homeSettings;
 
   @Option(
       names = "--directory",
@@ -74,11 +78,28 @@ public final class BenchPhonesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    boolean isHome = scenarios.contains(Scenario.HOME);
+    if (isHome && scenarios.size() > 1) {
+      throw new ParameterException(
+          command.commandLine(), "the scenario home has its own household: run it alone");
+    }
     if (!NamespaceNetwork.isInPrivateNamespace()) {
-      return NamespaceNetwork.runInPrivateNamespace(
-          command.root().commandLine().getParseResult().originalArgs());
+      List<String> arguments = command.root().commandLine().getParseResult().originalArgs();
+      if (!isHome) {
+        return NamespaceNetwork.runInPrivateNamespace(arguments);
+      }
+      // Only a process outside the namespace can delete its mount points.
+      return NamespaceNetwork.runWithPrivateMounts(
+          keptDirectory != null
+              ? arguments
+              : Stream.concat(arguments.stream(), Stream.of("--directory=" + prepareDirectory()))
+                  .toList());
     }
     Path directory = prepareDirectory();
+    if (isHome) {
+      selectCheckout();
+      return HomeScenario.runRounds(settings, homeSettings, directory, !skipVerification) ? 0 : 1;
+    }
     PhoneNetwork network = new PhoneNetwork(settings);
     List<BenchPhone> browsers = new ArrayList<>();
     for (int index = 0; index <= settings.phoneCount; index++) {
@@ -114,6 +135,7 @@ public final class BenchPhonesCommand implements Callable<Integer> {
               case TABLET -> rounds.measureEditsBesideTablet(browsers.getLast());
               case CRAWL -> rounds.measureEditsDuringCrawl();
               case OFFLINE -> rounds.measureOfflineReads();
+              case HOME -> throw new AssertionError("the scenario home runs alone");
             };
         double loadAverage = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
         results.add(round.put("load_average", Math.round(loadAverage)));

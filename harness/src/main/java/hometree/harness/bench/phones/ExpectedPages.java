@@ -31,19 +31,36 @@ final class ExpectedPages {
    */
   static ExpectedPages readFolders(PhoneHousehold household) {
     ExpectedPages pages = new ExpectedPages(household.getClient());
+    listQueries(household.getClient(), household.getNewestDirectory()).forEach(pages::addQuery);
+    return pages;
+  }
+
+  /** Returns the queries of {@link #readFolders}. */
+  static List<Map<String, String>> listQueries(ApiClient client, String newestDirectory) {
+    List<Map<String, String>> queries = new ArrayList<>();
     List<String> paths = new ArrayList<>(StandardFolders.PATHS);
-    paths.add(household.getNewestDirectory());
+    paths.add(newestDirectory);
     for (String parent : List.of("/Selections", StandardFolders.VIDEOS_BY_YEAR)) {
-      pages.client.forEachEntry(
+      client.forEachEntry(
           PageQuery.ofPath(parent), entry -> paths.add(parent + "/" + entry.name()));
     }
     for (int index = 0; index < paths.size(); index++) {
       String sort = SORT_KEYS.get(index % SORT_KEYS.size());
-      pages.addQuery(
-          Map.of("path", paths.get(index), "sort", sort, "order", "desc", "limit", "20"));
+      queries.add(Map.of("path", paths.get(index), "sort", sort, "order", "desc", "limit", "20"));
     }
-    pages.addQuery(Map.of("rule", "tag:trip*", "limit", "20"));
-    return pages;
+    queries.add(Map.of("rule", "tag:trip*", "limit", "20"));
+    return queries;
+  }
+
+  /**
+   * Retains the queries that {@code laterClient} answers equally, and returns their number. While
+   * files are only added and copies only found, every state in between has those answers too.
+   */
+  int retainUnchanged(ApiClient laterClient) {
+    ExpectedPages later = new ExpectedPages(laterClient);
+    linesByQuery.keySet().forEach(later::addQuery);
+    linesByQuery.entrySet().retainAll(later.linesByQuery.entrySet());
+    return linesByQuery.size();
   }
 
   /** {@code query} has {@code path} for a listing, or {@code rule} for a search. */

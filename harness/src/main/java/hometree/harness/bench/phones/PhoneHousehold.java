@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PhoneHousehold implements AutoCloseable {
   static final String HOST_NAME = "hometree.lan";
+  static final String DESKTOP_HOST_NAME = "desktop.lan";
   static final Duration TIMEOUT = Duration.ofMinutes(15);
 
   /** An album of one file, {@link #getFileId} of {@link #WATCHED_FILE}. */
@@ -114,14 +115,16 @@ final class PhoneHousehold implements AutoCloseable {
     return getClient().statId(id).path("path").asText();
   }
 
-  byte[] readAuthority() {
-    return getClient().sendGet("/v1/lan/authority.crt").requireSuccess().getBody();
+  static byte[] readAuthority(ApiClient client) {
+    return client.sendGet("/v1/lan/authority.crt").requireSuccess().getBody();
   }
 
   /** Returns the sign-in link of a phone that is limited to {@code folderPath}. */
-  String pairPhone(String name, String folderPath) {
-    return sendRequest(
+  static String pairPhone(ApiClient client, String name, String folderPath) {
+    return client
+        .sendRequest(
             "POST", "/v1/lan/clients", Map.of("name", name, "folders", List.of(folderPath)))
+        .requireSuccess()
         .parseJson()
         .path("url")
         .asText();

@@ -18,6 +18,7 @@ import java.util.List;
  */
 final class PhoneNetwork {
   static final String NAS_ADDRESS = "198.18.0.1";
+  static final String DESKTOP_ADDRESS = "198.18.0.254";
 
   private final PhoneSettings settings;
   private final Path socketDirectory = Directories.createTemporary("hometree-links-");
@@ -26,6 +27,13 @@ final class PhoneNetwork {
   record Link(long holderProcessId) {
     List<String> getCommandPrefix() {
       return List.of("nsenter", "--net", "--target", Long.toString(holderProcessId));
+    }
+
+    void setConnected(boolean isConnected) {
+      runScript(
+          String.join(" ", getCommandPrefix())
+              + " ip link set lan "
+              + (isConnected ? "up" : "down"));
     }
 
     /** Counts whole Ethernet frames. */
@@ -53,8 +61,9 @@ final class PhoneNetwork {
         ip link set lo up
         ip link add home address 02:00:00:00:00:01 up type bridge
         ip address add %s/24 dev home
+        ip address add %s/24 dev home
         """
-            .formatted(NAS_ADDRESS));
+            .formatted(NAS_ADDRESS, DESKTOP_ADDRESS));
   }
 
   /** Connects the phone {@code index}, from 0. */

@@ -100,14 +100,15 @@ final class PhoneScenarios {
   ObjectNode measureFirstSync() {
     household.waitUntilQuiet();
     String marker = household.writeMarker(household.nas);
-    byte[] authority = household.readAuthority();
+    byte[] authority = PhoneHousehold.readAuthority(household.getClient());
     Concurrency.runInParallel(phones, phone -> phone.resetProfile(authority));
     try (Measurement measurement = new Measurement()) {
       List<Long> listingMillis =
           Concurrency.mapInParallel(
               phones,
               phone -> {
-                long millis = phone.signIn(household.pairPhone(phone.name, "/"));
+                long millis =
+                    phone.signIn(PhoneHousehold.pairPhone(household.getClient(), phone.name, "/"));
                 phone.startWait(
                     "waitForNote", household.loadPath(household.getFileId(MARKER_FILE)), marker);
                 return millis;
@@ -199,8 +200,9 @@ final class PhoneScenarios {
   /** As {@link #measureEdits}, while {@code tablet} syncs a rule folder with many files. */
   ObjectNode measureEditsBesideTablet(BenchPhone tablet) {
     household.waitUntilQuiet();
-    tablet.resetProfile(household.readAuthority());
-    tablet.signIn(household.pairPhone(tablet.name, StandardFolders.PHOTOS_2019));
+    tablet.resetProfile(PhoneHousehold.readAuthority(household.getClient()));
+    tablet.signIn(
+        PhoneHousehold.pairPhone(household.getClient(), tablet.name, StandardFolders.PHOTOS_2019));
     Entry file =
         household
             .getClient()

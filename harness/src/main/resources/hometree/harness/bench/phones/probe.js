@@ -4,10 +4,34 @@ window.probe = {
   loadModule: async (name) => (await import(new URL("main.js", location))).modules[name],
 
   /** In milliseconds since the epoch. `published` and `listed` are of the last `waitForNote`. */
-  events: { deltas: [], writes: [], published: 0, listed: 0 },
+  events: { launched: performance.timeOrigin, requests: [], deltas: [], writes: [], published: 0, listed: 0 },
 
   listEvents() {
     return JSON.stringify(this.events);
+  },
+
+  /** Resolves to the events once `wait` has ended, or else after `timeoutMillis`. */
+  async finishWait(timeoutMillis) {
+    const timeout = new Promise((resolve) => setTimeout(resolve, timeoutMillis, null));
+    if ((await Promise.race([this.wait, timeout])) === null)
+      Object.assign(this.events, { timedOut: true, published: Date.now(), listed: Date.now() });
+    return this.listEvents();
+  },
+
+  /** Resolves to the digests of all stored parts, and to the start of the last complete sync. */
+  async readStoredParts() {
+    const getResult = (request) =>
+      new Promise((resolve, reject) =>
+        Object.assign(request, { onsuccess: () => resolve(request.result), onerror: reject }),
+      );
+    const database = await getResult(indexedDB.open("hometree"));
+    const readJson = async (store, key) =>
+      JSON.parse((await getResult(database.transaction(store).objectStore(store).get(key))) ?? "{}");
+    const [manifest, inventory] = [await readJson("state", "tree"), await readJson("chunks", "inventory")];
+    const digests = [manifest, inventory].flatMap(({ parts = {} }) =>
+      Object.entries(parts).map(([key, { digest }]) => `${key} ${digest}`),
+    );
+    return JSON.stringify({ digests, syncMillis: manifest.syncMillis ?? 0 });
   },
 
   /** Answers from the stored tree alone. */
@@ -61,7 +85,10 @@ window.probe = {
 
   async timeRead(operation, query) {
     const startMillis = performance.now();
-    const page = await this.readStored(operation, query);
+    // The driver mistakes an error with a `code` for one of its own.
+    const page = await this.readStored(operation, query).catch((error) =>
+      Promise.reject(new Error(error.message)),
+    );
     return JSON.stringify({ ...page, millis: Math.round(performance.now() - startMillis) });
   },
 };
@@ -76,6 +103,19 @@ new PerformanceObserver((entries) => {
     window.probe.events.deltas.push({ start, end, bytes: encodedBodySize });
   }
 }).observe({ type: "resource" });
+
+const { fetch: sendRequest } = window;
+window.fetch = (resource, options) => {
+  const response = sendRequest(resource, options);
+  if (!String(resource).endsWith("offline/delta")) return response;
+  const request = { start: Date.now() };
+  window.probe.events.requests.push(request);
+  response.then(
+    ({ ok, url }) => ok && Object.assign(request, { answered: Date.now(), url }),
+    () => null,
+  );
+  return response;
+};
 
 const { transaction: beginTransaction } = IDBDatabase.prototype;
 IDBDatabase.prototype.transaction = function (...parameters) {
