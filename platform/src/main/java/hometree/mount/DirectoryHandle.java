@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.Page;
+import hometree.runtime.SpooledList;
+import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -31,14 +32,61 @@ public final class DirectoryHandle {
   /** A slow reader of a directory that fits in these pages needs no cursor, which can expire. */
   private static final int READ_AHEAD_PAGE_COUNT = 20;
 
+  private static final SpooledList.Codec<Entry> CODEC =
+      new SpooledList.Codec<>(
+          entry ->
+              List.of(
+                  entry.id(),
+                  entry.name(),
+                  Boolean.toString(entry.directory()),
+                  Long.toString(entry.size()),
+                  Long.toString(entry.modified().toEpochMilli())),
+          fields ->
+              new Entry(
+                  fields.get(0),
+                  fields.get(1),
+                  Boolean.parseBoolean(fields.get(2)),
+                  Long.parseLong(fields.get(3)),
+                  Instant.ofEpochMilli(Long.parseLong(fields.get(4)))),
+          entry -> 176 + entry.id().length() + 2L * entry.name().length());
+
+  /** The fetched part of one snapshot, to which the read-ahead adds. */
+  private static final class FetchedEntries {
+    private final SpooledList<Entry> entries = new SpooledList<>(CODEC);
+    private boolean isClosed;
+
+    synchronized void addEntries(List<Entry> page) {
+      if (!isClosed) {
+        page.stream().filter(DirectoryHandle::hasValidNameLength).forEach(entries::add);
+      }
+    }
+
+    synchronized int getSize() {
+      return entries.size();
+    }
+
+    synchronized Entry getEntry(int index) {
+      return entries.get(index);
+    }
+
+    synchronized void close() {
+      isClosed = true;
+      entries.close();
+    }
+  }
+
+  /** The end of a fetched page: the number of entries up to it, and the cursor that follows. */
+  private record PageEnd(int entryCount, @Nullable String nextCursor) {}
+
   private final MountSource source;
   private volatile String path;
 
   /** The {@code path} at the last rewind, to which the cursors of the snapshot belong. */
   private volatile String listedPath;
 
-  private final List<Entry> entries = new ArrayList<>();
-  private final Deque<CompletableFuture<Page>> pendingPages = new ArrayDeque<>();
+  private FetchedEntries entries = new FetchedEntries();
+  private int consumedCount;
+  private final Deque<CompletableFuture<PageEnd>> pendingPages = new ArrayDeque<>();
 
   /** The state of the tree before the snapshot. */
   private @Nullable String sessionToken;
@@ -73,22 +121,22 @@ public final class DirectoryHandle {
 
   /** Starts again on the newest snapshot. */
   public synchronized void rewindListing() {
-    cancelReadAhead();
+    closeListing();
     listedPath = path;
-    entries.clear();
+    entries = new FetchedEntries();
     currentEntries = null;
     sessionToken = source.getSessionToken();
-    Page firstPage = fetchPage(null, FIRST_PAGE_SIZE);
+    PageEnd firstPage = fetchPage(entries, null, FIRST_PAGE_SIZE);
     validationNanos = System.nanoTime();
     pendingPages.add(CompletableFuture.completedFuture(firstPage));
   }
 
   /** Returns the entry at {@code index}, or null past the last one. */
   public synchronized @Nullable Entry findEntry(long index) {
-    while (index >= entries.size() && !pendingPages.isEmpty()) {
+    while (index >= consumedCount && !pendingPages.isEmpty()) {
       consumePage();
     }
-    return index < entries.size() ? entries.get((int) index) : null;
+    return index < consumedCount ? entries.getEntry((int) index) : null;
   }
 
   /**
@@ -131,36 +179,46 @@ public final class DirectoryHandle {
         || !sessionToken.equals(source.getSessionToken());
   }
 
-  public synchronized void cancelReadAhead() {
+  /** Stops the read-ahead, and releases the entries. */
+  public synchronized void closeListing() {
+    cancelReadAhead();
+    entries.close();
+    consumedCount = 0;
+  }
+
+  private void cancelReadAhead() {
     pendingPages.forEach(page -> page.cancel(false));
     pendingPages.clear();
   }
 
   /** A page that failed stays pending, so the listing keeps failing and never ends early. */
   private void consumePage() {
-    Page page = pendingPages.getFirst().join();
-    entries.addAll(page.entries());
+    PageEnd page = pendingPages.getFirst().join();
+    consumedCount = page.entryCount();
     if (page.nextCursor() == null) {
       cancelReadAhead();
       return;
     }
+    FetchedEntries target = entries;
     while (pendingPages.size() <= READ_AHEAD_PAGE_COUNT) {
       pendingPages.add(
-          pendingPages.getLast().thenApplyAsync(this::fetchNextPage, Thread::startVirtualThread));
+          pendingPages
+              .getLast()
+              .thenApplyAsync(
+                  previous -> fetchNextPage(target, previous), Thread::startVirtualThread));
     }
     var _ = pendingPages.removeFirst();
   }
 
-  private Page fetchNextPage(Page previous) {
+  private PageEnd fetchNextPage(FetchedEntries target, PageEnd previous) {
     String cursor = previous.nextCursor();
-    return cursor == null ? previous : fetchPage(cursor, PAGE_SIZE);
+    return cursor == null ? previous : fetchPage(target, cursor, PAGE_SIZE);
   }
 
-  private Page fetchPage(@Nullable String cursor, int maxEntryCount) {
+  private PageEnd fetchPage(FetchedEntries target, @Nullable String cursor, int maxEntryCount) {
     Page page = source.listEntries(listedPath, cursor, maxEntryCount);
-    return new Page(
-        page.entries().stream().filter(DirectoryHandle::hasValidNameLength).toList(),
-        page.nextCursor());
+    target.addEntries(page.entries());
+    return new PageEnd(target.getSize(), page.nextCursor());
   }
 
   private static boolean hasValidNameLength(Entry entry) {

@@ -11,6 +11,7 @@ import hometree.node.SessionGate;
 import hometree.node.StateDirectory;
 import hometree.node.StateLock;
 import hometree.replica.Futures;
+import hometree.runtime.SpooledList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -158,6 +159,13 @@ public final class ApiClient {
   /** Passes every entry of a paged listing to {@code entryConsumer}. */
   public void forEachEntry(ApiRequest request, Consumer<JsonNode> entryConsumer) {
     forEachPage(request, Long.MAX_VALUE, page -> page.path("entries").forEach(entryConsumer));
+  }
+
+  /** Returns the entries of a paged listing, so that a slow consumer needs no cursor. */
+  public SpooledList<JsonNode> fetchEntries(ApiRequest request) {
+    SpooledList<JsonNode> entries = new SpooledList<>(Json.SPOOL_CODEC);
+    forEachEntry(request, entries::add);
+    return entries;
   }
 
   /** Sends {@code request} and returns the successful response, whose body the caller closes. */

@@ -1,12 +1,9 @@
 package hometree.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.cli.client.ApiRequest;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
-import hometree.cli.output.Json;
 import hometree.cli.output.ProgressBar;
 import hometree.cli.output.Table;
 import hometree.cli.output.Terminal;
@@ -231,13 +228,9 @@ final class BackupCommand {
       name = "lost",
       description = "List the files of retired devices that no backup or copy holds.")
   void listLostFiles() {
-    ObjectNode result = Json.createObject();
-    ArrayNode entries = result.putArray("entries");
-    context.getClient().forEachEntry(ApiRequest.get(PATH + "/lost"), entries::add);
-    result.put("total_count", entries.size());
-    context.printResult(
-        result,
-        () -> {
+    context.printEntries(
+        ApiRequest.get(PATH + "/lost"),
+        entries -> {
           entries.forEach(entry ->
               context
                   .getTerminal()

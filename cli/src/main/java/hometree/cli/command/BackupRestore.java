@@ -1,7 +1,6 @@
 package hometree.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.backup.RestoredFile;
 import hometree.cli.client.ApiRequest;
@@ -12,6 +11,7 @@ import hometree.cli.output.OutputFile;
 import hometree.cli.output.ProgressBar;
 import hometree.http.ContentSender;
 import hometree.model.Sha256;
+import hometree.runtime.SpooledList;
 import hometree.tree.column.Names;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,7 +52,7 @@ final class BackupRestore {
   private final AtomicLong fileCount = new AtomicLong();
   private final AtomicLong byteCount = new AtomicLong();
   private final ObjectNode result = Json.createObject();
-  private final ArrayNode lackingFiles = result.putArray("lacking");
+  private final SpooledList<JsonNode> lackingFiles = new SpooledList<>(Json.SPOOL_CODEC);
   private long lackingCount;
 
   BackupRestore(CommandContext context, Path outputDirectory) {
@@ -101,8 +101,7 @@ final class BackupRestore {
         .put("incomplete", isIncomplete)
         .put("file_count", fileCount.get())
         .put("byte_count", byteCount.get());
-    context.printResult(
-        result,
+    String summary =
         "Restored %s (%s) to %s%s"
             .formatted(
                 Formats.formatCount(fileCount.get(), "file"),
@@ -110,7 +109,10 @@ final class BackupRestore {
                 outputDirectory,
                 lackingCount == 0
                     ? ""
-                    : "; not as they were: " + Formats.formatCount(lackingCount, "file")));
+                    : "; not as they were: " + Formats.formatCount(lackingCount, "file"));
+    context.printResult(
+        result, "lacking", lackingFiles, () -> context.getTerminal().printLine(summary));
+    lackingFiles.close();
     return lackingCount == 0 && !isIncomplete ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
   }
 
@@ -168,7 +170,7 @@ final class BackupRestore {
       synchronized (lackingFiles) {
         lackingCount++;
         if (context.isJson()) {
-          lackingFiles.addObject().put("path", path).put("problem", problem);
+          lackingFiles.add(Json.createObject().put("path", path).put("problem", problem));
         }
         context.getTerminal().printError(path + ": " + problem);
       }

@@ -1,7 +1,9 @@
 package hometree.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.cli.client.ApiClient;
+import hometree.cli.client.ApiRequest;
 import hometree.cli.client.SessionFile;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
@@ -9,10 +11,13 @@ import hometree.cli.output.Json;
 import hometree.cli.output.Terminal;
 import hometree.platform.Platform;
 import hometree.platform.UserEnvironment;
+import hometree.runtime.SpooledList;
 import hometree.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -137,6 +142,34 @@ public final class CommandContext {
       terminal.printLine(Json.formatJson(data));
     } else {
       textPrinter.run();
+    }
+  }
+
+  /** As {@link #printResult}, with the array {@code name}, of any size, added to {@code data}. */
+  void printResult(ObjectNode data, String name, List<JsonNode> elements, Runnable textPrinter) {
+    if (!json) {
+      textPrinter.run();
+      return;
+    }
+    data.putArray(name);
+    String emptyForm = Json.formatJson(data);
+    terminal.printText(emptyForm.substring(0, emptyForm.length() - "]}".length()));
+    String separator = "";
+    for (JsonNode element : elements) {
+      terminal.printText(separator + Json.formatJson(element));
+      separator = ",";
+    }
+    terminal.printLine("]}");
+  }
+
+  /** Prints the entries of all pages of {@code request} as JSON, or with {@code textPrinter}. */
+  void printEntries(ApiRequest request, Consumer<List<JsonNode>> textPrinter) {
+    try (SpooledList<JsonNode> entries = getClient().fetchEntries(request)) {
+      printResult(
+          Json.createObject().put("total_count", entries.size()),
+          "entries",
+          entries,
+          () -> textPrinter.accept(entries));
     }
   }
 

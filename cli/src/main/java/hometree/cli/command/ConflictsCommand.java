@@ -10,6 +10,7 @@ import hometree.cli.output.Json;
 import hometree.cli.output.Table;
 import hometree.cli.output.Terminal;
 import hometree.model.Id;
+import hometree.runtime.SpooledList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import picocli.CommandLine.Parameters;
     name = "conflicts",
     description = "List the edits that were made concurrently on different devices.")
 final class ConflictsCommand implements Runnable {
+  private static final String PATH = "/v1/conflicts";
+
   private final CommandContext context;
 
   ConflictsCommand(CommandContext context) {
@@ -29,10 +32,7 @@ final class ConflictsCommand implements Runnable {
 
   @Override
   public void run() {
-    ArrayNode conflicts = fetchConflicts();
-    context.printResult(
-        Json.createObject().put("total_count", conflicts.size()).set("entries", conflicts),
-        () -> printConflicts(conflicts));
+    context.printEntries(ApiRequest.get(PATH), this::printConflicts);
   }
 
   @Command(name = "resolve", description = "Settle a conflict by keeping one revision.")
@@ -55,25 +55,21 @@ final class ConflictsCommand implements Runnable {
   }
 
   private List<String> findCompetingRevisions(String keptRevision) {
-    for (JsonNode conflict : fetchConflicts()) {
-      List<String> revisions = new ArrayList<>();
-      revisions.add(conflict.path("winner").path("revision").asText());
-      conflict.path("losers").forEach(loser -> revisions.add(loser.path("revision").asText()));
-      if (revisions.remove(keptRevision)) {
-        return revisions;
+    try (SpooledList<JsonNode> conflicts = context.getClient().fetchEntries(ApiRequest.get(PATH))) {
+      for (JsonNode conflict : conflicts) {
+        List<String> revisions = new ArrayList<>();
+        revisions.add(conflict.path("winner").path("revision").asText());
+        conflict.path("losers").forEach(loser -> revisions.add(loser.path("revision").asText()));
+        if (revisions.remove(keptRevision)) {
+          return revisions;
+        }
       }
     }
     throw new CommandException(
         "no open conflict has revision " + keptRevision + ": \"hometree conflicts\" lists them");
   }
 
-  private ArrayNode fetchConflicts() {
-    ArrayNode conflicts = Json.createObject().arrayNode();
-    context.getClient().forEachEntry(ApiRequest.get("/v1/conflicts"), conflicts::add);
-    return conflicts;
-  }
-
-  private void printConflicts(JsonNode conflicts) {
+  private void printConflicts(List<JsonNode> conflicts) {
     Terminal terminal = context.getTerminal();
     for (JsonNode conflict : conflicts) {
       String id = conflict.path("id").asText();

@@ -9,6 +9,7 @@ import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
 import hometree.cli.output.Table;
+import hometree.runtime.SpooledList;
 import hometree.tree.column.Names;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -120,15 +121,16 @@ final class FolderCommand {
               paramLabel = "PATH|ID",
               description = "The folder; a path selects the last one deleted there.")
           @Nullable String selector) {
-    ArrayNode folders = Json.createObject().arrayNode();
-    context.getClient().forEachEntry(ApiRequest.get("/v1/folders/deleted"), folders::add);
+    ApiRequest request = ApiRequest.get("/v1/folders/deleted");
     if (selector == null) {
-      context.printResult(
-          Json.createObject().put("total_count", folders.size()).set("entries", folders),
-          () -> printDeletedFolders(folders));
+      context.printEntries(request, this::printDeletedFolders);
       return;
     }
-    JsonNode body = Json.createObject().put("id", findDeletedId(folders, selector.strip()));
+    JsonNode body;
+    try (SpooledList<JsonNode> folders = context.getClient().fetchEntries(request)) {
+      body = Json.createObject().put("id", findDeletedId(folders, selector.strip()));
+    }
+
     JsonNode result =
         context.getClient().sendRequest(ApiRequest.post("/v1/folders/restore").withBody(body));
     context.printResult(result, "Restored " + result.path("path").asText());
@@ -160,7 +162,7 @@ final class FolderCommand {
     context.getClient().sendRequest(Entries.createListRequest(path).withParameter("limit", 1));
   }
 
-  private static String findDeletedId(JsonNode folders, String selector) {
+  private static String findDeletedId(List<JsonNode> folders, String selector) {
     String foldedPath = Names.foldText(Entries.normalizePath(selector));
     for (JsonNode folder : folders) {
       String id = folder.path("id").asText();
@@ -173,7 +175,7 @@ final class FolderCommand {
         "no deleted folder is " + selector + ": \"hometree folder restore\" lists them");
   }
 
-  private void printDeletedFolders(JsonNode folders) {
+  private void printDeletedFolders(List<JsonNode> folders) {
     Table table = new Table("DELETED", "DEVICE", "ID", "PATH");
     for (JsonNode folder : folders) {
       table.addRow(

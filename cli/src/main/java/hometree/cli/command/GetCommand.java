@@ -11,6 +11,7 @@ import hometree.cli.output.Json;
 import hometree.cli.output.OutputFile;
 import hometree.cli.output.ProgressBar;
 import hometree.model.ErrorCode;
+import hometree.runtime.SpooledList;
 import hometree.runtime.SystemTaskRunner;
 import java.io.File;
 import java.io.IOException;
@@ -20,14 +21,13 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,7 +36,47 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "get", description = "Copy a file, directory or virtual folder to this computer.")
 final class GetCommand implements Callable<Integer> {
-  private record Download(String path, JsonNode entry, Path target) {}
+  private record Download(
+      String path,
+      String id,
+      String revision,
+      String modified,
+      boolean isDirectory,
+      long size,
+      Path target) {
+    static final SpooledList.Codec<Download> CODEC =
+        new SpooledList.Codec<>(
+            each ->
+                List.of(
+                    each.path,
+                    each.id,
+                    each.revision,
+                    each.modified,
+                    Boolean.toString(each.isDirectory),
+                    Long.toString(each.size),
+                    each.target.toString()),
+            fields ->
+                new Download(
+                    fields.get(0),
+                    fields.get(1),
+                    fields.get(2),
+                    fields.get(3),
+                    Boolean.parseBoolean(fields.get(4)),
+                    Long.parseLong(fields.get(5)),
+                    Path.of(fields.get(6))),
+            each -> 512 + 6L * each.path.length());
+
+    static Download ofEntry(String path, JsonNode entry, Path target) {
+      return new Download(
+          path,
+          entry.path("id").asText(),
+          entry.path("revision").asText(),
+          entry.path("modified").asText(),
+          Entries.isDirectory(entry),
+          entry.path("size").asLong(),
+          target);
+    }
+  }
 
   @Parameters(index = "0", paramLabel = "PATH", description = "A path in the tree.")
   String path = "";
@@ -56,7 +96,6 @@ final class GetCommand implements Callable<Integer> {
   @Option(names = "--revision", paramLabel = "REVISION", description = "Copy only this revision.")
   @Nullable String revision;
 
-  private final Set<Path> plannedTargets = new HashSet<>();
   private final DownloadWindow window = new DownloadWindow();
   private final AtomicInteger unavailableCount = new AtomicInteger();
   private final AtomicInteger refusedCount = new AtomicInteger();
@@ -64,6 +103,7 @@ final class GetCommand implements Callable<Integer> {
   private final AtomicLong copiedBytes = new AtomicLong();
   private final AtomicLong receivedBytes = new AtomicLong();
   private long totalBytes;
+  private boolean isSingleEntry;
 
   private final CommandContext context;
 
@@ -84,17 +124,21 @@ final class GetCommand implements Callable<Integer> {
         && (destination.endsWith("/") || destination.endsWith(File.separator))) {
       throw new CommandException(target + " is not a directory: create it first");
     }
-    List<Download> downloads = new ArrayList<>();
-    planDownloads(new Download(Entries.normalizePath(path), entry, target), downloads);
-
-    try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
-      runDownloads(downloads, progress);
+    Download root = Download.ofEntry(Entries.normalizePath(path), entry, target);
+    try (SpooledList<Download> downloads = new SpooledList<>(Download.CODEC)) {
+      planDownloads(root, downloads);
+      requireDistinctTargets(downloads);
+      isSingleEntry = downloads.size() == 1;
+      try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
+        runDownloads(downloads, progress);
+      }
+      Stream.concat(
+              Stream.of(target.resolveSibling(".")),
+              downloads.stream().filter(Download::isDirectory).map(Download::target))
+          .filter(Files::isDirectory)
+          .forEach(directory -> OutputFile.syncDirectory(directory, context.getTerminal()));
     }
-    downloads.stream()
-        .map(download -> download.target().resolveSibling("."))
-        .distinct()
-        .filter(Files::isDirectory)
-        .forEach(directory -> OutputFile.syncDirectory(directory, context.getTerminal()));
+
     context.printResult(
         Json.createObject()
             .put("destination", target.toString())
@@ -125,11 +169,11 @@ final class GetCommand implements Callable<Integer> {
     AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
     try {
       for (Download download : downloads) {
-        if (Entries.isDirectory(download.entry()) || downloads.size() == 1) {
-          runDownload(download, downloads, progress);
+        if (download.isDirectory() || isSingleEntry) {
+          runDownload(download, progress);
           continue;
         }
-        long size = download.entry().path("size").asLong();
+        long size = download.size();
         window.startDownload(size);
         if (failure.get() != null) {
           window.endDownload(size);
@@ -137,7 +181,7 @@ final class GetCommand implements Callable<Integer> {
         }
         SystemTaskRunner.BLOCKING_EXECUTOR.execute(() -> {
           try {
-            runDownload(download, downloads, progress);
+            runDownload(download, progress);
           } catch (IOException | RuntimeException e) {
             failure.compareAndSet(null, e);
           } finally {
@@ -156,10 +200,9 @@ final class GetCommand implements Callable<Integer> {
     }
   }
 
-  private void runDownload(Download download, List<Download> downloads, ProgressBar progress)
-      throws IOException {
+  private void runDownload(Download download, ProgressBar progress) throws IOException {
     try {
-      if (Entries.isDirectory(download.entry())) {
+      if (download.isDirectory()) {
         OutputFile.createPrivateDirectory(download.target());
       } else {
         copyFile(download, progress);
@@ -170,7 +213,7 @@ final class GetCommand implements Callable<Integer> {
       boolean isUnavailable =
           e.getExitStatus() == CommandException.EXIT_CONTENT_UNAVAILABLE
               || e.hasCode(ErrorCode.NOT_FOUND);
-      if (!isUnavailable || downloads.size() == 1) {
+      if (!isUnavailable || isSingleEntry) {
         throw e;
       }
       // The files of other devices are still worth copying.
@@ -185,7 +228,7 @@ final class GetCommand implements Callable<Integer> {
                   e instanceof NoSuchFileException
                       ? "its file system refuses that name, or its directory is gone"
                       : Formats.formatIoFailure(e));
-      if (downloads.size() == 1 || download.equals(downloads.getFirst())) {
+      if (download.path().equals(Entries.normalizePath(path))) {
         throw new CommandException(message);
       }
       context.getTerminal().printError(message);
@@ -195,7 +238,7 @@ final class GetCommand implements Callable<Integer> {
 
   /** Lists everything first, so that an existing target is refused before anything is written. */
   private void planDownloads(Download download, List<Download> downloads) {
-    boolean directory = Entries.isDirectory(download.entry());
+    boolean directory = download.isDirectory();
     if (!(directory && Files.isDirectory(download.target()))
         && !force
         && Files.exists(download.target(), LinkOption.NOFOLLOW_LINKS)) {
@@ -203,40 +246,52 @@ final class GetCommand implements Callable<Integer> {
           download.target()
               + " already exists: add --force to replace it, or choose another destination");
     }
-    if (!plannedTargets.add(download.target())) {
-      throw new CommandException(
-          "two entries would be saved as %s: copy %s alone, with a DESTINATION"
-              .formatted(download.target(), download.path()));
-    }
-    downloads.add(download);
     if (!directory) {
-      totalBytes += download.entry().path("size").asLong();
+      downloads.add(download);
+      totalBytes += download.size();
       return;
     }
     if (revision != null) {
       throw CommandException.ofUsage(
           "--revision applies to one file, but " + path + " is a directory");
     }
-    List<JsonNode> children = new ArrayList<>();
-    try {
-      context.getClient().forEachEntry(Entries.createListRequest(download.path()), children::add);
-    } catch (CommandException e) {
-      // A subdirectory can be deleted or moved between its parent's listing and its own.
-      if (!e.hasCode(ErrorCode.NOT_FOUND) || downloads.size() == 1) {
-        throw e;
+    try (SpooledList<Download> children = new SpooledList<>(Download.CODEC)) {
+      try {
+        context
+            .getClient()
+            .forEachEntry(
+                Entries.createListRequest(download.path()),
+                child -> {
+                  String childPath = Entries.joinPath(download.path(), child);
+                  if (child.path("type").asText().equals("symlink")) {
+                    context
+                        .getTerminal()
+                        .printError("warning: skipped the symbolic link " + childPath);
+                  } else {
+                    children.add(
+                        Download.ofEntry(childPath, child, resolveChild(download.target(), child)));
+                  }
+                });
+      } catch (CommandException e) {
+        // A subdirectory can be deleted or moved between its parent's listing and its own.
+        if (!e.hasCode(ErrorCode.NOT_FOUND) || downloads.isEmpty()) {
+          throw e;
+        }
+        reportUnavailable(e);
+        return;
       }
-      downloads.removeLast();
-      reportUnavailable(e);
-      return;
+      downloads.add(download);
+      children.forEach(child -> planDownloads(child, downloads));
     }
-    for (JsonNode child : children) {
-      String childPath = Entries.joinPath(download.path(), child);
-      if (child.path("type").asText().equals("symlink")) {
-        context.getTerminal().printError("warning: skipped the symbolic link " + childPath);
-      } else {
-        planDownloads(
-            new Download(childPath, child, resolveChild(download.target(), child)), downloads);
-      }
+  }
+
+  private static void requireDistinctTargets(SpooledList<Download> downloads) {
+    BitSet duplicates = downloads.findDuplicates(Download::target);
+    if (!duplicates.isEmpty()) {
+      Download download = downloads.get(duplicates.nextSetBit(0));
+      throw new CommandException(
+          "two entries would be saved as %s: copy %s alone, with a DESTINATION"
+              .formatted(download.target(), download.path()));
     }
   }
 
@@ -252,7 +307,7 @@ final class GetCommand implements Callable<Integer> {
     }
     ApiRequest request =
         ApiRequest.get("/v1/content")
-            .withParameter("id", download.entry().path("id").asText())
+            .withParameter("id", download.id())
             .withParameter("revision", revision);
     AtomicLong filePosition = new AtomicLong();
     try (RemoteFile file = openFile(request, download);
@@ -265,9 +320,9 @@ final class GetCommand implements Callable<Integer> {
                   download,
                   receivedBytes.addAndGet(position - filePosition.getAndSet(position))));
       // The listed time may be that of another revision, and the served one is exact to the second.
-      Instant listed = Instant.parse(download.entry().path("modified").asText());
+      Instant listed = Instant.parse(download.modified());
       boolean isListed =
-          download.entry().path("revision").asText().equals(file.getRevision())
+          download.revision().equals(file.getRevision())
               || listed.getEpochSecond() == file.getModified().getEpochSecond();
       output.setModified(isListed ? listed : file.getModified());
       output.publishFile(force);
@@ -293,7 +348,7 @@ final class GetCommand implements Callable<Integer> {
             + ", "
             + Formats.formatSize(bytesPerSecond)
             + "/s  "
-            + Entries.getName(download.entry()));
+            + download.path().substring(download.path().lastIndexOf('/') + 1));
   }
 
   /** Names come from other devices, so one that would leave {@code directory} is refused. */

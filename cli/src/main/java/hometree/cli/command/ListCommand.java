@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.cli.client.Entries;
 import hometree.cli.output.CommandException;
 import hometree.model.ErrorCode;
-import java.util.ArrayList;
+import hometree.runtime.SpooledList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
@@ -57,24 +57,25 @@ final class ListCommand implements Runnable {
   private long printDirectory(EntryPrinter printer, String directoryPath) {
     AtomicLong ownCount = new AtomicLong();
     // Descending only after the last page keeps the cursor from expiring.
-    List<String> subdirectories = new ArrayList<>();
-    context
-        .getClient()
-        .forEachPage(
-            options.addSortParameters(Entries.createListRequest(directoryPath)),
-            options.getLimit(),
-            page -> {
-              ownCount.set(page.path("total_count").asLong());
-              if (recursive) {
-                addPaths(page.path("entries"), directoryPath, subdirectories);
-              }
-              printer.printPage(page);
-            });
-    long totalCount = ownCount.get();
-    for (String subdirectory : subdirectories) {
-      totalCount += printDirectory(printer, subdirectory);
+    try (SpooledList<String> subdirectories = new SpooledList<>(SpooledList.Codec.STRING)) {
+      context
+          .getClient()
+          .forEachPage(
+              options.addSortParameters(Entries.createListRequest(directoryPath)),
+              options.getLimit(),
+              page -> {
+                ownCount.set(page.path("total_count").asLong());
+                if (recursive) {
+                  addPaths(page.path("entries"), directoryPath, subdirectories);
+                }
+                printer.printPage(page);
+              });
+      long totalCount = ownCount.get();
+      for (String subdirectory : subdirectories) {
+        totalCount += printDirectory(printer, subdirectory);
+      }
+      return totalCount;
     }
-    return totalCount;
   }
 
   private static void addPaths(

@@ -1,7 +1,6 @@
 package hometree.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.cli.client.ApiRequest;
 import hometree.cli.client.Entries;
@@ -58,15 +57,12 @@ final class MissingCommand implements Runnable {
 
   @Override
   public void run() {
-    ArrayNode entries = Json.createObject().arrayNode();
+
     ApiRequest request =
         ApiRequest.get("/v1/missing")
             .withParameter("folder", folder == null ? null : Entries.normalizePath(folder))
             .withParameter("suggestions", "true");
-    context.getClient().forEachEntry(request, entries::add);
-    context.printResult(
-        Json.createObject().put("total_count", entries.size()).set("entries", entries),
-        () -> printEntries(entries));
+    context.printEntries(request, this::printEntries);
   }
 
   @Command(name = "attach", description = "Give a missing file's annotations to an existing one.")
@@ -122,7 +118,7 @@ final class MissingCommand implements Runnable {
         "Dismissed " + Formats.formatCount(ids.size(), "missing file"));
   }
 
-  private void printEntries(JsonNode entries) {
+  private void printEntries(List<JsonNode> entries) {
     Terminal terminal = context.getTerminal();
     for (JsonNode entry : entries) {
       terminal.printLine(

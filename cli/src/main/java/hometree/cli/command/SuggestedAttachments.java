@@ -9,11 +9,13 @@ import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
 import hometree.cli.output.Terminal;
+import hometree.runtime.SpooledList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -74,44 +76,56 @@ final class SuggestedAttachments {
                 targetPath == null
                     ? null
                     : context.getClient().statEntry(targetPath).path("path").asText());
-    List<JsonNode> entries = new ArrayList<>();
-    context.getClient().forEachEntry(request, entries::add);
-    if (entries.isEmpty() && sourcePath != null) {
-      context
-          .getTerminal()
-          .printNotice(
-              "no missing file was at or below " + sourcePath + ": see \"hometree missing\"");
+    AtomicInteger missingCount = new AtomicInteger();
+    try (SpooledList<JsonNode> accepted = fetchUnambiguous(context, request, missingCount)) {
+      if (missingCount.get() == 0 && sourcePath != null) {
+        context
+            .getTerminal()
+            .printNotice(
+                "no missing file was at or below " + sourcePath + ": see \"hometree missing\"");
+      }
+      if (!isDryRun) {
+        checkResults(
+            accepted.stream()
+                .gather(Gatherers.windowFixed(ATTACHMENTS_PER_REQUEST))
+                .map(batch -> sendAttachments(context, batch))
+                .toList());
+      }
+      int remainingCount = missingCount.get() - accepted.size();
+      ObjectNode result =
+          Json.createObject()
+              .put("dry_run", isDryRun)
+              .put("total_count", accepted.size())
+              .put("remaining_count", remainingCount);
+      context.printResult(
+          result,
+          "entries",
+          accepted,
+          () -> printPairs(context.getTerminal(), accepted, remainingCount));
     }
-    List<JsonNode> accepted = selectUnambiguous(entries);
-    if (!isDryRun) {
-      checkResults(
-          accepted.stream()
-              .gather(Gatherers.windowFixed(ATTACHMENTS_PER_REQUEST))
-              .map(batch -> sendAttachments(context, batch))
-              .toList());
-    }
-    int remainingCount = entries.size() - accepted.size();
-    ObjectNode result =
-        Json.createObject()
-            .put("dry_run", isDryRun)
-            .put("total_count", accepted.size())
-            .put("remaining_count", remainingCount);
-    result.putArray("entries").addAll(accepted);
-    context.printResult(result, () -> printPairs(context.getTerminal(), accepted, remainingCount));
   }
 
   /** The device compares the entries of one page, so those of two pages can share a target. */
-  private static List<JsonNode> selectUnambiguous(List<JsonNode> entries) {
-    return entries.stream()
-        .filter(entry -> entry.at("/suggestions/0/unambiguous").asBoolean())
-        .collect(
-            Collectors.groupingBy(
-                entry -> entry.at("/suggestions/0/id"), LinkedHashMap::new, Collectors.toList()))
-        .values()
-        .stream()
-        .filter(group -> group.size() == 1)
-        .map(List::getFirst)
-        .toList();
+  private static SpooledList<JsonNode> fetchUnambiguous(
+      CommandContext context, ApiRequest request, AtomicInteger missingCount) {
+    try (SpooledList<JsonNode> suggested = new SpooledList<>(Json.SPOOL_CODEC)) {
+      context
+          .getClient()
+          .forEachEntry(
+              request,
+              entry -> {
+                missingCount.incrementAndGet();
+                if (entry.at("/suggestions/0/unambiguous").asBoolean()) {
+                  suggested.add(entry);
+                }
+              });
+      BitSet duplicates = suggested.findDuplicates(entry -> entry.at("/suggestions/0/id"));
+      SpooledList<JsonNode> accepted = new SpooledList<>(Json.SPOOL_CODEC);
+      IntStream.range(0, suggested.size())
+          .filter(index -> !duplicates.get(index))
+          .forEach(index -> accepted.add(suggested.get(index)));
+      return accepted;
+    }
   }
 
   private static JsonNode sendAttachments(CommandContext context, List<JsonNode> entries) {

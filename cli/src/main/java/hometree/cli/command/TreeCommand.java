@@ -5,8 +5,7 @@ import hometree.cli.client.Entries;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Json;
 import hometree.cli.output.Terminal;
-import java.util.ArrayList;
-import java.util.List;
+import hometree.runtime.SpooledList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -38,7 +37,7 @@ final class TreeCommand implements Runnable {
     if (maxDepth < 1) {
       throw CommandException.ofUsage("--depth is " + maxDepth + ": it must be at least 1");
     }
-    List<JsonNode> entries = fetchEntries(path);
+    SpooledList<JsonNode> entries = fetchEntries(path);
     if (context.isJson()) {
       printJsonEntries(
           Json.createObject().put("path", Entries.normalizePath(path)), path, entries, 1);
@@ -49,8 +48,9 @@ final class TreeCommand implements Runnable {
     }
   }
 
+  /** Prints and closes {@code entries}. */
   private void printBranches(
-      String directoryPath, List<JsonNode> entries, String indent, int depth) {
+      String directoryPath, SpooledList<JsonNode> entries, String indent, int depth) {
     for (int index = 0; index < entries.size(); index++) {
       JsonNode entry = entries.get(index);
       boolean last = index == entries.size() - 1;
@@ -65,11 +65,12 @@ final class TreeCommand implements Runnable {
             childPath, fetchEntries(childPath), indent + (last ? "    " : "│   "), depth + 1);
       }
     }
+    entries.close();
   }
 
-  /** Prints {@code parent} with an added {@code entries} member, without holding the subtree. */
+  /** Prints {@code parent} with an added {@code entries} member, and closes {@code entries}. */
   private void printJsonEntries(
-      JsonNode parent, String directoryPath, List<JsonNode> entries, int depth) {
+      JsonNode parent, String directoryPath, SpooledList<JsonNode> entries, int depth) {
     Terminal terminal = context.getTerminal();
     String parentJson = Json.formatJson(parent);
     terminal.printText(parentJson.substring(0, parentJson.length() - 1) + ",\"entries\":[");
@@ -85,10 +86,11 @@ final class TreeCommand implements Runnable {
       }
     }
     terminal.printText("]}");
+    entries.close();
   }
 
-  private List<JsonNode> fetchEntries(String directoryPath) {
-    List<JsonNode> entries = new ArrayList<>();
+  private SpooledList<JsonNode> fetchEntries(String directoryPath) {
+    SpooledList<JsonNode> entries = new SpooledList<>(Json.SPOOL_CODEC);
     context
         .getClient()
         .forEachEntry(

@@ -1,13 +1,13 @@
 package hometree.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.cli.client.ApiRequest;
 import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
 import hometree.cli.output.Table;
+import hometree.runtime.SpooledList;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,19 +26,25 @@ final class VersionsCommand {
 
   @Command(name = "list", description = "List the versions at or below a path, newest first.")
   void listVersions(@Parameters(paramLabel = "PATH", description = PATH_DESCRIPTION) String path) {
-    ObjectNode result = Json.createObject();
-    ArrayNode entries = result.putArray("entries");
-    String cursor = null;
-    do {
-      JsonNode page =
-          sendRequest(
-              ApiRequest.get("/v1/versions").withPath(path).withParameter("cursor", cursor));
-      page.path("entries").forEach(entries::add);
-      cursor = page.path("next_cursor").textValue();
-    } while (cursor != null);
-    if (entries.isEmpty()) {
+    try (SpooledList<JsonNode> entries = new SpooledList<>(Json.SPOOL_CODEC)) {
+      String cursor = null;
+      do {
+        JsonNode page =
+            sendRequest(
+                ApiRequest.get("/v1/versions").withPath(path).withParameter("cursor", cursor));
+        page.path("entries").forEach(entries::add);
+        cursor = page.path("next_cursor").textValue();
+      } while (cursor != null);
       context.printResult(
-          result, "No upload at or below " + path + " has been replaced or deleted.");
+          Json.createObject(), "entries", entries, () -> printVersions(path, entries));
+    }
+  }
+
+  private void printVersions(String path, List<JsonNode> entries) {
+    if (entries.isEmpty()) {
+      context
+          .getTerminal()
+          .printLine("No upload at or below " + path + " has been replaced or deleted.");
       return;
     }
     Table table = new Table("VERSION", "SIZE", "MODIFIED", "PATH").alignRight(1);
@@ -49,7 +55,7 @@ final class VersionsCommand {
           Formats.formatTime(entry.path("modified")),
           entry.path("path").asText());
     }
-    context.printResult(result, () -> table.printRows(context.getTerminal()));
+    table.printRows(context.getTerminal());
   }
 
   @Command(

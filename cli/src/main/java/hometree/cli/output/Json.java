@@ -8,8 +8,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.runtime.SpooledList;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class Json {
   private static final JsonFactory PARSERS = new JsonFactory();
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  public static final SpooledList.Codec<JsonNode> SPOOL_CODEC =
+      new SpooledList.Codec<>(
+          value -> List.of(formatJson(value)),
+          fields -> parseText(fields.getFirst()),
+          Json::estimateBytes);
+
+  private static final long BYTES_PER_VALUE = 112;
 
   /** Reads one value from a parser that is at the value's first token. */
   @FunctionalInterface
@@ -50,6 +61,22 @@ public final class Json {
   /** Returns {@code value} as one line. */
   public static String formatJson(JsonNode value) {
     return value.toString();
+  }
+
+  private static JsonNode parseText(String text) {
+    try (JsonParser parser = PARSERS.createParser(text)) {
+      return parseValue(parser, parser.nextToken());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long estimateBytes(JsonNode value) {
+    long byteCount = BYTES_PER_VALUE + (value.isTextual() ? 2L * value.textValue().length() : 0);
+    for (JsonNode child : value) {
+      byteCount += estimateBytes(child);
+    }
+    return byteCount;
   }
 
   private static JsonNode parseValue(JsonParser parser, @Nullable JsonToken token)

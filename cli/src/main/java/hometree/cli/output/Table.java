@@ -1,13 +1,15 @@
 package hometree.cli.output;
 
-import java.util.ArrayList;
+import hometree.runtime.SpooledList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 
 /** Prints rows in aligned columns. The last column is not padded, so it suits names. */
 public final class Table {
-  private final List<String[]> rows = new ArrayList<>();
+  /** No cell has a line break once it is escaped. */
+  private static final String CELL_SEPARATOR = "\n";
+
+  private final SpooledList<String> rows = new SpooledList<>(SpooledList.Codec.STRING);
   private final BitSet rightAlignedColumns = new BitSet();
   private int[] widths = new int[0];
 
@@ -41,12 +43,13 @@ public final class Table {
       row[column] = Terminal.escapeControls(cells[column]);
       widths[column] = Math.max(widths[column], getWidth(row[column]));
     }
-    rows.add(row);
+    rows.add(String.join(CELL_SEPARATOR, row));
   }
 
   /** Prints the rows added since the last call. Later rows keep at least the same widths. */
   public void printRows(Terminal terminal) {
-    for (String[] row : rows) {
+    for (String cells : rows) {
+      String[] row = cells.split(CELL_SEPARATOR, -1);
       StringBuilder line = new StringBuilder();
       int pendingSpaces = 0;
       for (int column = 0; column < row.length; column++) {
@@ -61,7 +64,7 @@ public final class Table {
       }
       terminal.printLine(line.toString());
     }
-    rows.clear();
+    rows.close();
   }
 
   private static int getWidth(String cell) {

@@ -348,7 +348,7 @@ final class TreeFileSystem {
   private void releaseDirectory(long request, long fileInfoAddress) {
     DirectoryHandle directory = directories.remove(readHandle(fileInfoAddress));
     if (directory != null) {
-      directory.cancelReadAhead();
+      directory.closeListing();
     }
     library.callFunction("fuse_reply_err", request, 0);
   }
