@@ -8,7 +8,9 @@ public enum HeapShare {
   CURSORS(11),
   /** Caches of values that rules derive from directories. */
   RULES(2),
-  /** The temporary data of large jobs: a bundle, a grouping of copies, a decoded image. */
+  /**
+   * The temporary data of large jobs: a bundle, a report, a grouping of copies, a decoded image.
+   */
   JOBS(25),
   /** Request bodies, their parsed form, and pages being written. */
   HTTP(12),

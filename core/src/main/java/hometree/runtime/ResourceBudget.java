@@ -16,6 +16,7 @@ public final class ResourceBudget {
   private final long heapBytes;
   private final int processorCount;
   private final Map<HeapShare, BytePool> pools = new EnumMap<>(HeapShare.class);
+  private final BulkPool reportPool;
 
   public ResourceBudget(long heapBytes, int processorCount) {
     this.heapBytes = heapBytes;
@@ -23,6 +24,7 @@ public final class ResourceBudget {
     for (HeapShare share : HeapShare.values()) {
       pools.put(share, new BytePool(getShareBytes(share)));
     }
+    reportPool = new BulkPool(getPool(HeapShare.JOBS), getShareBytes(HeapShare.JOBS) / 2);
   }
 
   public static long measureUsedHeapBytes() {
@@ -45,6 +47,11 @@ public final class ResourceBudget {
   /** Returns the size of {@code share}, for a cache or queue that counts its own bytes. */
   public long getShareBytes(HeapShare share) {
     return heapBytes * share.getPercentage() / 100;
+  }
+
+  /** Returns the pool for the temporary data of a request that grows with the tree. */
+  public BulkPool getReportPool() {
+    return reportPool;
   }
 
   /** Returns the pool from which concurrent users of {@code share} reserve their bytes. */

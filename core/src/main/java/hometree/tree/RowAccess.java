@@ -23,10 +23,15 @@ public final class RowAccess {
    * The children of one path.
    *
    * @param subfolders the children that are not disk entries
+   * @param locations those of {@code subfolders}
    * @param rows the disk entries; must not be modified
    * @param omitsHidden whether the listings below a given one of {@code rows} omit hidden entries
    */
-  public record Children(List<Entry> subfolders, RoaringBitmap rows, IntPredicate omitsHidden) {}
+  public record Children(
+      List<Entry> subfolders,
+      List<Location> locations,
+      RoaringBitmap rows,
+      IntPredicate omitsHidden) {}
 
   private final TreeState state;
 
@@ -36,15 +41,18 @@ public final class RowAccess {
 
   /** Returns the children of {@code path}; a file has none. */
   public Children getChildren(String path) {
-    Navigator navigator = new Navigator(state, false);
-    Location location = navigator.resolvePath(path);
-    Contents contents = navigator.findContents(location);
+    return getChildren(new Navigator(state, false).resolvePath(path));
+  }
+
+  public Children getChildren(Location location) {
+    Contents contents = new Navigator(state, false).findContents(location);
     if (contents == null) {
-      return new Children(List.of(), Bitmaps.EMPTY, _ -> false);
+      return new Children(List.of(), List.of(), Bitmaps.EMPTY, _ -> false);
     }
     Listing listing = contents.listing();
     return new Children(
         contents.subfolders().stream().map(new EntryFactory(state)::createEntry).toList(),
+        contents.subfolders(),
         listing == null ? Bitmaps.EMPTY : listing.rows,
         row -> listing != null && listing.createChild(location, "", row).omitsHidden());
   }
@@ -104,17 +112,15 @@ public final class RowAccess {
   }
 
   /**
-   * Returns the record of the directory or volume at {@code path} if that lists its whole subtree,
-   * else NONE.
+   * Returns the record of the directory or volume at {@code location} if that lists its whole
+   * subtree, else NONE.
    */
-  public int findWholeContainer(String path) {
-    Navigator navigator = new Navigator(state, false);
-    Location location = navigator.resolvePath(path);
+  public int findWholeContainer(Location location) {
     boolean omitsEntries =
         location instanceof Location.OfRow row && row.omitsHidden() && hasHiddenEntries();
     return omitsEntries || location instanceof Location.OfLost
         ? RecordTable.NONE
-        : navigator.getContainer(location);
+        : new Navigator(state, false).getContainer(location);
   }
 
   public boolean hasHiddenEntries() {

@@ -64,6 +64,9 @@ public interface TreeReader {
 
   RuleSummary summarizeSearch(String rule);
 
+  /** Returns the number of entries of the directory at {@code path}. */
+  int countEntries(String path);
+
   /** Returns the entries of the directory at {@code path} by name, from {@code offset}, lazily. */
   Iterator<Entry> iterate(String path, int offset);
 

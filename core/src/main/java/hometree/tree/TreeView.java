@@ -91,6 +91,8 @@ public interface TreeView extends TreeReader {
   /** Returns a page of the deleted virtual folders, the last deleted first. */
   Page<DeletedFolder> listDeletedFolders(int limit, @Nullable String cursor);
 
+  Page<LostFile> listLostFiles(int limit, @Nullable String cursor);
+
   /** Returns the other members and the values of the component of {@code id}. */
   ComponentDetails describeComponent(Id id);
 }

@@ -45,6 +45,9 @@ public final class Exchange implements AutoCloseable {
 
   private static final int HEAP_BYTES_PER_PAGE_ENTRY = 512;
 
+  /** Covers a batch of entries, the rows that follow it, and the text that is being sent. */
+  private static final int HEAP_BYTES_PER_LISTING = 512 << 10;
+
   /** A client that stalls must release its bulk reservation before the others' wait ends. */
   private static final Duration BULK_IDLE_TIMEOUT = Duration.ofSeconds(20);
 
@@ -191,6 +194,21 @@ public final class Exchange implements AutoCloseable {
       reservations.add(RequestMemory.PROCESS.reserveBytes(byteCount));
     } else {
       holdBulkReservations(RequestMemory.PROCESS.reserveLargePage(byteCount));
+    }
+  }
+
+  /**
+   * Reserves the heap for a response with all entries of the directory {@code path}, until it ends.
+   */
+  public void reserveListing(TreeReader view, String path) {
+    int entryCount = view.countEntries(path);
+    if (entryCount <= PageRequest.MAX_LIMIT) {
+      reservePage(Math.min(entryCount, PageRequest.DEFAULT_LIMIT));
+    } else {
+      // Ordering the next rows takes a bit for each row of the index.
+      holdBulkReservations(
+          RequestMemory.PROCESS.reserveListing(
+              HEAP_BYTES_PER_LISTING + view.getSnapshot().getRowCount() / Byte.SIZE));
     }
   }
 

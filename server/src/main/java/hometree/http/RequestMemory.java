@@ -1,58 +1,46 @@
 package hometree.http;
 
+import hometree.runtime.BulkPool;
 import hometree.runtime.BytePool;
 import hometree.runtime.BytePool.Reservation;
 import hometree.runtime.HeapShare;
 import hometree.runtime.ResourceBudget;
-import java.time.Duration;
 import java.util.List;
 
 /**
  * Bounds the heap of the requests in progress. Request bodies take at most half of it and large
- * pages three eighths, so neither waits for the other, and ordinary pages wait for none.
- * Thread-safe.
+ * pages three eighths, so neither waits for the other, and ordinary pages wait for none. A listing
+ * in one response can last minutes, so it takes its heap from the jobs. Thread-safe.
  */
 final class RequestMemory {
-  static final RequestMemory PROCESS =
-      new RequestMemory(ResourceBudget.PROCESS.getPool(HeapShare.HTTP), Duration.ofSeconds(30));
+  static final RequestMemory PROCESS = new RequestMemory(ResourceBudget.PROCESS);
 
   private final BytePool pool;
-  private final BytePool bodyLimit;
-  private final BytePool largePageLimit;
-  private final Duration timeout;
+  private final BulkPool bodyPool;
+  private final BulkPool largePagePool;
+  private final BulkPool listingPool;
 
-  /** A reservation fails with {@code too_many_requests} after waiting for {@code timeout}. */
-  RequestMemory(BytePool pool, Duration timeout) {
-    this.pool = pool;
-    this.bodyLimit = new BytePool(pool.getCapacityBytes() / 2);
-    this.largePageLimit = new BytePool(pool.getCapacityBytes() * 3 / 8);
-    this.timeout = timeout;
+  private RequestMemory(ResourceBudget budget) {
+    pool = budget.getPool(HeapShare.HTTP);
+    bodyPool = new BulkPool(pool, pool.getCapacityBytes() / 2);
+    largePagePool = new BulkPool(pool, pool.getCapacityBytes() * 3 / 8);
+    listingPool =
+        new BulkPool(budget.getPool(HeapShare.JOBS), budget.getShareBytes(HeapShare.JOBS) / 4);
   }
 
   Reservation reserveBytes(long byteCount) {
-    return pool.reserveBytes(byteCount, timeout);
+    return pool.reserveBytes(byteCount, BulkPool.TIMEOUT);
   }
 
   List<Reservation> reserveBody(long byteCount) {
-    return reserveWithin(bodyLimit, byteCount);
+    return bodyPool.reserveBytes(byteCount);
   }
 
   List<Reservation> reserveLargePage(long byteCount) {
-    return reserveWithin(largePageLimit, byteCount);
+    return largePagePool.reserveBytes(byteCount);
   }
 
-  /**
-   * {@code byteCount} is a worst case, so one beyond three quarters of {@code limit} is capped and
-   * not refused: such requests run one at a time, beside smaller ones.
-   */
-  private List<Reservation> reserveWithin(BytePool limit, long byteCount) {
-    long cappedCount = Math.min(byteCount, limit.getCapacityBytes() * 3 / 4);
-    Reservation bulk = limit.reserveBytes(cappedCount, timeout);
-    try {
-      return List.of(bulk, reserveBytes(cappedCount));
-    } catch (RuntimeException e) {
-      bulk.close();
-      throw e;
-    }
+  List<Reservation> reserveListing(long byteCount) {
+    return listingPool.reserveBytes(byteCount);
   }
 }

@@ -16,7 +16,7 @@ import javax.xml.stream.XMLStreamWriter;
 /** Streams a 207 response, in constant memory whatever the number of resources. */
 final class MultistatusWriter {
   private static final String PREFIX = "D";
-  private static final int CHUNK_CHARACTERS = 64 * 1024;
+  private static final int CHUNK_CHARACTERS = 32 * 1024;
 
   /** Collects StAX's many small writes without the lock that the JDK's writers take for each. */
   private static final class TextBuffer extends Writer {

@@ -115,11 +115,15 @@ public final class WebDavEndpoints implements Endpoints {
         segments.stream()
             .map(segment -> "/" + PercentEncoding.encodeSegment(segment))
             .collect(Collectors.joining("", PREFIX, ""));
+    Entry entry = resolveResource(view, path);
+    if (entry.isDirectory() && "1".equals(exchange.findHeader("Depth"))) {
+      exchange.reserveListing(view, path);
+    }
     sendMultistatus(
         exchange,
         request,
         href,
-        resolveResource(view, path),
+        entry,
         writer -> {
           for (Iterator<Entry> children = view.iterate(path, 0); children.hasNext(); ) {
             Entry child = children.next();

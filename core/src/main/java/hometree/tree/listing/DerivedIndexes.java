@@ -8,6 +8,7 @@ import hometree.tree.derived.DerivedIndex;
 import hometree.tree.derived.IndexSource;
 import hometree.tree.usage.PossibleLinkIndex;
 import hometree.tree.usage.PossibleLinks;
+import hometree.tree.usage.StorageRows;
 import hometree.tree.usage.SubtreeSumIndex;
 import hometree.tree.usage.SubtreeSums;
 
@@ -15,12 +16,14 @@ import hometree.tree.usage.SubtreeSums;
 record DerivedIndexes(
     DerivedIndex<Classification> clutter,
     DerivedIndex<SubtreeSums> sums,
-    DerivedIndex<PossibleLinks> links) {
+    DerivedIndex<PossibleLinks> links,
+    StorageRows storageRows) {
   DerivedIndexes(RecordTable table) {
     this(
         new DerivedIndex<>(table, new ClutterIndex()),
         new DerivedIndex<>(table, new SubtreeSumIndex()),
-        new DerivedIndex<>(table, new PossibleLinkIndex()));
+        new DerivedIndex<>(table, new PossibleLinkIndex()),
+        new StorageRows(table));
   }
 
   /** See {@link DerivedIndex#adoptValue}. */

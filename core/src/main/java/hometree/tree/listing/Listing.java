@@ -56,7 +56,7 @@ public final class Listing {
 
   /** Returns this listing with only the members that {@code rowTest} accepts. */
   public Listing filterRows(IntPredicate rowTest) {
-    return new Listing(state, key, RoaringBitmap.bitmapOf(rows.stream().filter(rowTest).toArray()));
+    return new Listing(state, key, Bitmaps.filterRows(rows, rowTest));
   }
 
   /** Returns the row that holds the name under which this listing shows {@code entryRow}. */

@@ -5,30 +5,43 @@ import hometree.tree.order.RowOrder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
- * The name rows of a listing in ascending order, for iteration. It doubles the part that it has
- * read, so the first rows come at once and unsealed rows are scanned few times. Thread-safe.
+ * The name rows of a listing in ascending order, for iteration. It reads twice as many rows each
+ * time, up to a limit, so the first rows come at once and unsealed rows are scanned few times. Not
+ * thread-safe.
  */
 public final class NameSequence {
-  private final OrderedRows orderedRows;
-  private final int firstIndex;
+  private static final int MAX_READ_ROWS = 16_384;
+
+  private final Listing listing;
   private final IntArrayList rows = new IntArrayList();
 
-  /** Creates the sequence of the positions from {@code firstIndex} on. */
-  public NameSequence(Listing listing, int firstIndex) {
-    this.orderedRows = listing.orderRows(listing.getMembers(RowOrder.NAME), RowOrder.NAME, false);
-    this.firstIndex = firstIndex;
+  /** The position of the first of {@link #rows}. */
+  private int firstIndex;
+
+  private int readCount;
+
+  public NameSequence(Listing listing) {
+    this.listing = listing;
   }
 
-  /** Returns the rows at the positions {@code [from, to)} of the listing. */
-  public synchronized int[] readRows(int from, int to) {
-    int missingCount = to - firstIndex - rows.size();
-    if (missingCount > 0) {
-      rows.addElements(
-          rows.size(),
-          rows.isEmpty()
-              ? orderedRows.readAt(firstIndex, missingCount)
-              : orderedRows.readAfter(rows.topInt(), Math.max(missingCount, rows.size())));
+  /**
+   * Returns the rows at the positions {@code [from, to)} of the listing. {@code from} must be in
+   * the previous range.
+   */
+  public int[] readRows(int from, int to) {
+    if (rows.isEmpty()) {
+      rows.addElements(0, orderRows().readAt(from, to - from));
+      firstIndex = from;
+    } else if (to > firstIndex + rows.size()) {
+      rows.removeElements(0, from - firstIndex);
+      firstIndex = from;
+      readCount = Math.max(to - from, Math.min(2 * readCount, MAX_READ_ROWS));
+      rows.addElements(rows.size(), orderRows().readAfter(rows.topInt(), readCount));
     }
     return rows.subList(from - firstIndex, to - firstIndex).toIntArray();
+  }
+
+  private OrderedRows orderRows() {
+    return listing.orderRows(listing.getMembers(RowOrder.NAME), RowOrder.NAME, false);
   }
 }

@@ -32,9 +32,12 @@ import hometree.tree.structure.Links;
 import hometree.tree.structure.StoredFolders;
 import hometree.tree.structure.StoredLayout;
 import hometree.tree.usage.PossibleLinks;
+import hometree.tree.usage.StorageRows;
 import hometree.tree.usage.SubtreeSums;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -74,6 +77,7 @@ public final class TreeState {
   private final DerivedIndexes indexes;
   private volatile @Nullable Clutter clutter;
   private volatile @Nullable RowEdits recentEdits;
+  private final AtomicInteger uncomparedCount = new AtomicInteger(-1);
   private final boolean hasDeletedVolume;
   private final long hiddenFileCount;
 
@@ -224,6 +228,22 @@ public final class TreeState {
 
   public PossibleLinks derivePossibleLinks() {
     return indexes.links().deriveValue(getIndexSource());
+  }
+
+  public boolean hasUncomparedCount() {
+    return uncomparedCount.get() >= 0;
+  }
+
+  /** Returns the number of files that await a comparison, from {@code count} unless it is known. */
+  public int getUncomparedCount(IntSupplier count) {
+    if (!hasUncomparedCount()) {
+      uncomparedCount.set(count.getAsInt());
+    }
+    return uncomparedCount.get();
+  }
+
+  public StorageRows getStorageRows() {
+    return indexes.storageRows();
   }
 
   /** Returns whether the indexes of disk usage lag so much that a report would wait for them. */

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.roaringbitmap.ArrayContainer;
 import org.roaringbitmap.BitmapContainer;
@@ -22,6 +23,17 @@ public final class Bitmaps {
   public static final int WORDS_PER_CONTAINER = (1 << Character.SIZE) / Long.SIZE;
 
   private Bitmaps() {}
+
+  /** Returns those of {@code rows} that {@code rowTest} accepts, without an array of them. */
+  public static RoaringBitmap filterRows(RoaringBitmap rows, IntPredicate rowTest) {
+    RoaringBitmap accepted = new RoaringBitmap();
+    rows.forEach((int row) -> {
+      if (rowTest.test(row)) {
+        accepted.add(row);
+      }
+    });
+    return accepted;
+  }
 
   /** Returns the container of the bitmap {@code words}, which it may retain. */
   public static Container createContainer(long[] words) {

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -105,8 +106,13 @@ public final class CursorStore<T> {
   }
 
   private static <T> Supplier<T> retainWeakly(T value, Supplier<T> recompute) {
-    WeakReference<T> reference = new WeakReference<>(value);
-    return () -> Objects.requireNonNullElseGet(reference.get(), recompute);
+    AtomicReference<WeakReference<T>> reference = new AtomicReference<>(new WeakReference<>(value));
+    return () -> {
+      T current =
+          Objects.requireNonNullElseGet(Objects.requireNonNull(reference.get()).get(), recompute);
+      reference.set(new WeakReference<>(current));
+      return current;
+    };
   }
 
   public TreeState getState(String cursor) {
@@ -191,7 +197,9 @@ public final class CursorStore<T> {
       TreeState state, PageSource<T> source, Supplier<PageSource<T>> openSource) {
     expireEldestCursors();
     recentSources.add(source);
-    if (recentSources.size() > MAX_RECENT_SOURCES) {
+    while (recentSources.size() > MAX_RECENT_SOURCES
+        || (recentSources.size() > 1
+            && recentSources.stream().mapToLong(PageSource::getSizeInBytes).sum() > budgetBytes)) {
       recentSources.remove();
     }
     storeCursor(
@@ -218,8 +226,24 @@ public final class CursorStore<T> {
     if (replaced != null) {
       releaseCursor(replaced);
     }
-    while (cursors.size() > MAX_CURSORS || (usedBytes > budgetBytes && cursors.size() > 1)) {
+    releaseSources(number);
+    while (cursors.size() > MAX_CURSORS
+        || (usedBytes - cursor.getSizeInBytes() > budgetBytes && cursors.size() > 1)) {
       releaseCursor(cursors.pollFirstEntry().getValue());
+    }
+  }
+
+  /** A source can be opened again, so those of other cursors go before any cursor does. */
+  private void releaseSources(long currentNumber) {
+    for (Iterator<Map.Entry<Long, Cursor<T>>> iterator = cursors.entrySet().iterator();
+        usedBytes > budgetBytes && iterator.hasNext(); ) {
+      Map.Entry<Long, Cursor<T>> entry = iterator.next();
+      Cursor<T> cursor = entry.getValue();
+      if (cursor.source() != null && entry.getKey() != currentNumber) {
+        usedBytes -= cursor.source().getSizeInBytes();
+        entry.setValue(
+            new Cursor<>(cursor.state(), cursor.openSource(), null, cursor.lastUseMillis()));
+      }
     }
   }
 

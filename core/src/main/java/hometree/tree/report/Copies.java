@@ -5,6 +5,7 @@ import static hometree.index.RecordTable.NONE;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.RecordKey;
+import hometree.runtime.ResourceBudget;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
 import hometree.tree.TreeView;
@@ -38,6 +39,9 @@ public record Copies(
     List<Entry> sharedFiles,
     List<Entry> retiredFiles) {
   public static final int MAX_LISTED_FILES = 100;
+
+  /** Covers the arrays that classify the members of a group. */
+  private static final long BYTES_PER_COPY = 32;
 
   /** Throws {@link ErrorCode#NOT_A_FILE} unless {@code file} is a regular file. */
   public static void requireFile(Entry file) {
@@ -77,6 +81,13 @@ public record Copies(
 
   /** Describes the group of each row at once, so that each directory's names are resolved once. */
   static List<Copies> describeGroups(TreeView view, int... rows) {
+    long copyCount = Arrays.stream(rows).mapToLong(view.getCopyGroups()::getCopyCount).sum();
+    return ResourceBudget.PROCESS
+        .getReportPool()
+        .computeResult(BYTES_PER_COPY * copyCount, () -> createReports(view, rows));
+  }
+
+  private static List<Copies> createReports(TreeView view, int... rows) {
     List<Selection> selections =
         Arrays.stream(rows).mapToObj(row -> new Selection(view.getCopyGroups(), row)).toList();
     int[] listedRows =

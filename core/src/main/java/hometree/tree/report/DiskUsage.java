@@ -25,6 +25,6 @@ public record DiskUsage(Total total, Total uncompared, int childCount, List<Chil
       Total total = entry.type() == EntryType.FILE ? new Total(entry.size(), 1) : new Total(0, 0);
       return new DiskUsage(total, new Total(0, 0), 0, List.of());
     }
-    return new UsageMeter(view).measureDirectory(path, limit);
+    return UsageMeter.measurePath(view, path, limit);
   }
 }

@@ -4,26 +4,33 @@ import static hometree.index.RecordTable.NONE;
 
 import hometree.index.RecordTable;
 import hometree.model.RecordType;
+import hometree.runtime.ResourceBudget;
 import hometree.tree.Entry;
 import hometree.tree.RowAccess;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyCandidates;
+import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.derived.IndexSource;
+import hometree.tree.listing.Location;
+import hometree.tree.listing.Navigator;
+import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.order.RowSelection;
 import hometree.tree.report.DiskUsage.Child;
 import hometree.tree.report.DiskUsage.Total;
 import hometree.tree.usage.PossibleLinks;
+import hometree.tree.usage.StorageRows;
 import hometree.tree.usage.SubtreeSums;
 import hometree.tree.usage.SubtreeSums.Sum;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +42,15 @@ import org.roaringbitmap.RoaringBitmap;
  * then corrects the result for the <i>exceptions</i>: the files that share their storage, or may.
  */
 final class UsageMeter {
+  /** Covers the bitmaps that exist at one time. */
+  private static final long BYTES_PER_ROW = 1;
+
+  /** Covers the sort that finds the possible links. */
+  private static final long BYTES_PER_TWIN = 8;
+
+  /** Covers the exceptions of a subdirectory, and the entry of a subfolder. */
+  private static final long BYTES_PER_CHILD = 256;
+
   /** A set of files: whole subtrees, which are disjoint, and rows outside them. */
   private static final class FileSet {
     final IntArrayList containers = new IntArrayList();
@@ -48,59 +64,106 @@ final class UsageMeter {
   private final IndexSource source;
   private final RecordTable table;
   private final SubtreeSums sums;
-  private final StorageRows storage;
+  private final StorageRows.Mapping storage;
   private final RoaringBitmap twinRows;
   private final RoaringBitmap exceptions;
 
-  UsageMeter(TreeView view) {
-    access = view.getRowAccess();
+  /** The exceptions and rows of the children that have been measured. */
+  private final FileSet whole = new FileSet();
+
+  private boolean hasRowsOutsideContainers;
+
+  private UsageMeter(RowAccess access, RoaringBitmap twinRows, StorageRows.Mapping storage) {
+    this.access = access;
+    this.twinRows = twinRows;
+    this.storage = storage;
     source = access.getState().getIndexSource();
     table = source.snapshot().getTable();
     sums = access.getState().deriveSubtreeSums();
-    PossibleLinks links = access.getState().derivePossibleLinks();
-    storage = new StorageRows(source.snapshot(), view.getCopyGroups(), links.groupRecords());
-    twinRows = links.twinRows();
     RoaringBitmap candidates = RoaringBitmap.or(twinRows, storage.listSharedRows());
     candidates.remove(source.snapshot().getRowCount(), 1L << Integer.SIZE);
     exceptions = selectFiles(candidates);
   }
 
-  DiskUsage measureDirectory(String path, int limit) {
-    RowAccess.Children children = access.getChildren(path);
+  static DiskUsage measurePath(TreeView view, String path, int limit) {
+    RowAccess access = view.getRowAccess();
+    TreeState state = access.getState();
+    Location location = new Navigator(state, false).resolvePath(path);
+    RowAccess.Children children = access.getChildren(location);
+    PossibleLinks links = state.derivePossibleLinks();
+    CopyGroups groups = view.getCopyGroups();
+    long childCount =
+        children.subfolders().size()
+            + Bitmaps.intersectWords(children.rows(), view.getColumns()::getDirectoryWord)
+                .getLongCardinality();
+    return ResourceBudget.PROCESS
+        .getReportPool()
+        .computeResult(
+            BYTES_PER_ROW * state.getRowCount()
+                + BYTES_PER_TWIN * links.twinRows().getLongCardinality()
+                + BYTES_PER_CHILD * childCount,
+            () ->
+                state
+                    .getStorageRows()
+                    .readMapping(
+                        state.snapshot,
+                        groups,
+                        links.groupRecords(),
+                        storage ->
+                            new UsageMeter(access, links.twinRows(), storage)
+                                .measureChildren(location, children, limit)));
+  }
+
+  /** Collects the files of one child at a time, because each may have a bitmap of all rows. */
+  private DiskUsage measureChildren(Location location, RowAccess.Children children, int limit) {
+    int container = access.findWholeContainer(location);
     RoaringBitmap fileRows = selectFiles(children.rows());
-    Map<Entry, FileSet> subfolders = new LinkedHashMap<>();
-    children
-        .subfolders()
-        .forEach(
-            entry -> subfolders.put(entry, collectPath(path + "/" + entry.name(), new FileSet())));
-    Map<Integer, FileSet> directories = new HashMap<>();
-    int container = access.findWholeContainer(path);
-    for (int row : RoaringBitmap.andNot(children.rows(), fileRows)) {
-      FileSet files = new FileSet();
-      if (container != NONE && table.getType(row) == RecordType.DIRECTORY) {
-        files.containers.add(table.getRecord(row));
+    RoaringBitmap otherRows = RoaringBitmap.andNot(children.rows(), fileRows);
+    RoaringBitmap subtreeRows =
+        container == NONE
+            ? Bitmaps.EMPTY
+            : Bitmaps.filterRows(otherRows, row -> table.getType(row) == RecordType.DIRECTORY);
+    RoaringBitmap containers = new RoaringBitmap();
+    subtreeRows.forEach((int row) -> containers.add(table.getRecord(row)));
+    List<Child> results = new ArrayList<>();
+    Map<Entry, FileSet> volumeSets = new LinkedHashMap<>();
+    for (int index = 0; index < children.locations().size(); index++) {
+      FileSet files = collectSubfolder(children.locations().get(index), new FileSet());
+      if (files.containers.isEmpty()) {
+        results.add(
+            new Child(
+                children.subfolders().get(index), measureChild(files, Int2ObjectMaps.emptyMap())));
       } else {
-        collectDirectory(row, children.omitsHidden().test(row), files);
+        files.containers.forEach(containers::add);
+        whole.containers.addAll(files.containers);
+        volumeSets.put(children.subfolders().get(index), files);
       }
-      directories.put(row, files);
     }
-    List<FileSet> parts = new ArrayList<>(subfolders.values());
-    parts.addAll(directories.values());
-    assignExceptions(parts);
-    FileSet whole = uniteParts(parts, fileRows, container);
+    Int2ObjectMap<RoaringBitmap> exceptionsByContainer = assignExceptions(containers);
+    volumeSets.forEach((entry, files) ->
+        results.add(new Child(entry, measureChild(files, exceptionsByContainer))));
+
     TopValues<MeasuredRow> largest =
         new TopValues<>(
             limit,
             Comparator.comparingLong((MeasuredRow each) -> -each.total().byteCount())
                 .thenComparing(each -> table.getRecordId(table.getRecord(each.row()))));
-    directories.forEach(
-        (row, files) -> largest.addValue(new MeasuredRow(row, measureFiles(files))));
+    for (int row : otherRows) {
+      FileSet files = new FileSet();
+      if (subtreeRows.contains(row)) {
+        files.containers.add(table.getRecord(row));
+      } else {
+        collectDirectory(row, children.omitsHidden().test(row), files);
+      }
+      largest.addValue(new MeasuredRow(row, measureChild(files, exceptionsByContainer)));
+    }
     fileRows.forEach(
         (int row) -> largest.addValue(new MeasuredRow(row, new Total(table.getSize(row), 1))));
+    completeWhole(fileRows, container);
+
     List<MeasuredRow> rows = largest.toSortedList();
     List<Entry> entries = access.createEntries(rows.stream().mapToInt(MeasuredRow::row).toArray());
-    List<Child> results = new ArrayList<>();
-    subfolders.forEach((entry, files) -> results.add(new Child(entry, measureFiles(files))));
+
     for (int index = 0; index < rows.size(); index++) {
       results.add(new Child(entries.get(index), rows.get(index).total()));
     }
@@ -110,7 +173,7 @@ final class UsageMeter {
     return new DiskUsage(
         measureFiles(whole),
         measureUncompared(whole),
-        subfolders.size() + children.rows().getCardinality(),
+        children.subfolders().size() + children.rows().getCardinality(),
         results.stream().limit(limit).toList());
   }
 
@@ -120,16 +183,17 @@ final class UsageMeter {
   }
 
   /**
-   * Adds the files below the subfolder {@code path}. Only those of {@code /Devices} are volumes.
+   * Adds the files below the subfolder {@code location}. Only those of {@code /Devices} are
+   * volumes.
    */
-  private FileSet collectPath(String path, FileSet files) {
-    int container = access.findWholeContainer(path);
+  private FileSet collectSubfolder(Location location, FileSet files) {
+    int container = access.findWholeContainer(location);
     if (container != NONE) {
       files.containers.add(container);
       return files;
     }
-    RowAccess.Children children = access.getChildren(path);
-    children.subfolders().forEach(child -> collectPath(path + "/" + child.name(), files));
+    RowAccess.Children children = access.getChildren(location);
+    children.locations().forEach(child -> collectSubfolder(child, files));
     RoaringBitmap fileRows = selectFiles(children.rows());
     files.rows.or(fileRows);
     RoaringBitmap.andNot(children.rows(), fileRows)
@@ -153,51 +217,57 @@ final class UsageMeter {
     }
   }
 
-  private void assignExceptions(List<FileSet> parts) {
-    Int2ObjectOpenHashMap<FileSet> partsByContainer = new Int2ObjectOpenHashMap<>();
-    for (FileSet part : parts) {
-      part.exceptions.or(RoaringBitmap.and(part.rows, exceptions));
-      part.containers.forEach(container -> partsByContainer.put(container, part));
-    }
+  /** Returns the exceptions below each of {@code containers}, which are disjoint, that has one. */
+  private Int2ObjectMap<RoaringBitmap> assignExceptions(RoaringBitmap containers) {
+    Int2ObjectMap<RoaringBitmap> rowsByContainer = new Int2ObjectOpenHashMap<>();
     int lastParent = NONE;
-    FileSet part = null;
-    for (int row : partsByContainer.isEmpty() ? Bitmaps.EMPTY : exceptions) {
+    int ancestor = NONE;
+    for (int row : containers.isEmpty() ? Bitmaps.EMPTY : exceptions) {
       if (table.getParentRecord(row) != lastParent) {
         lastParent = table.getParentRecord(row);
-        int ancestor = lastParent;
-        while (ancestor != NONE && !partsByContainer.containsKey(ancestor)) {
+        ancestor = lastParent;
+        while (ancestor != NONE && !containers.contains(ancestor)) {
           ancestor = source.layout().getParentContainer(ancestor);
         }
-        part = partsByContainer.get(ancestor);
       }
-      if (part != null) {
-        part.exceptions.add(row);
+      if (ancestor != NONE) {
+        rowsByContainer.computeIfAbsent(ancestor, (int _) -> new RoaringBitmap()).add(row);
       }
     }
+    return rowsByContainer;
+  }
+
+  /** Measures {@code files}, and adds its rows and exceptions to {@link #whole}. */
+  private Total measureChild(FileSet files, Int2ObjectMap<RoaringBitmap> exceptionsByContainer) {
+    files.exceptions.or(RoaringBitmap.and(files.rows, exceptions));
+    files.containers.forEach(container ->
+        files.exceptions.or(exceptionsByContainer.getOrDefault(container, Bitmaps.EMPTY)));
+    whole.exceptions.or(files.exceptions);
+    whole.rows.or(files.rows);
+    hasRowsOutsideContainers |= files.containers.isEmpty() && !files.rows.isEmpty();
+    return measureFiles(files);
   }
 
   /**
-   * Returns the union of {@code parts} and {@code fileRows}, which is {@code container} unless that
-   * is NONE.
+   * Makes {@link #whole} the union of the children and {@code fileRows}, which is {@code container}
+   * unless that is NONE.
    */
-  private FileSet uniteParts(List<FileSet> parts, RoaringBitmap fileRows, int container) {
-    FileSet whole = new FileSet();
+  private void completeWhole(RoaringBitmap fileRows, int container) {
     whole.exceptions.or(RoaringBitmap.and(fileRows, exceptions));
-    parts.forEach(part -> whole.exceptions.or(part.exceptions));
     if (container != NONE) {
+      whole.rows.clear();
+      whole.containers.clear();
       whole.containers.add(container);
-      return whole;
-    }
-    parts.forEach(part -> whole.containers.addAll(part.containers));
-    if (whole.containers.isEmpty()) {
+    } else if (whole.containers.isEmpty()) {
       whole.rows.or(fileRows);
-      parts.forEach(part -> whole.rows.or(part.rows));
-    } else if (source.layout().hasLostEntries()
-        && parts.stream().anyMatch(part -> part.containers.isEmpty() && !part.rows.isEmpty())) {
-      // This is the root, whose folders show only files of the volumes and lost ones.
-      collectPath(TreePaths.LOST, whole);
+    } else {
+      whole.rows.clear();
+      if (source.layout().hasLostEntries() && hasRowsOutsideContainers) {
+        // This is the root, whose folders show only files of the volumes and lost ones.
+        collectSubfolder(
+            new Navigator(access.getState(), false).resolvePath(TreePaths.LOST), whole);
+      }
     }
-    return whole;
   }
 
   private Total measureFiles(FileSet files) {
@@ -223,10 +293,9 @@ final class UsageMeter {
   }
 
   private RoaringBitmap mapToStorage(RoaringBitmap rows) {
-    return RoaringBitmap.bitmapOfUnordered(
-        rows.stream()
-            .map(row -> storage.findStorageRow(row) == NONE ? row : storage.findStorageRow(row))
-            .toArray());
+    RoaringBitmap storageRows = new RoaringBitmap();
+    rows.forEach((int row) -> storageRows.add(storage.getStorageRow(row)));
+    return storageRows;
   }
 
   private Sum sumRows(RoaringBitmap rows) {

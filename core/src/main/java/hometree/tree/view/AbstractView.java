@@ -99,6 +99,11 @@ abstract class AbstractView implements TreeReader {
   }
 
   @Override
+  public int countEntries(String path) {
+    return getContents(path).getSize();
+  }
+
+  @Override
   public Iterator<Entry> iterate(String path, int offset) {
     PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, PageRequest.MAX_LIMIT);
     return new EntrySource(state, getContents(path), request, null).iterate(offset);

@@ -11,6 +11,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
+import hometree.runtime.ResourceBudget;
 import hometree.tree.Conflict;
 import hometree.tree.column.Names;
 import hometree.tree.identity.Anchor;
@@ -27,11 +28,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The records of one state that have open conflicts, ordered by ID and field. */
 public final class Conflicts {
+  /** Covers the arrays of the sort, and the filter of duplicates. */
+  private static final long BYTES_PER_CONFLICT = 48;
+
   private final TreeState state;
   private final RecordTable table;
   private final boolean isForGuest;
@@ -43,12 +48,27 @@ public final class Conflicts {
   }
 
   PageSource<Conflict> openSource() {
+    long conflictCount =
+        state.annotations.getConflictedMembers().getLongCardinality()
+            + IntStream.iterate(
+                    state.snapshot.nextConflictedRow(0),
+                    row -> row != NONE,
+                    row -> state.snapshot.nextConflictedRow(row + 1))
+                .count();
+    return new RowListSource<>(
+        ResourceBudget.PROCESS
+            .getReportPool()
+            .computeResult(BYTES_PER_CONFLICT * conflictCount, this::sortConflictedRows),
+        this::describeConflicts);
+  }
+
+  private int[] sortConflictedRows() {
     IntArrayList conflicted = findConflictedRows(state, isForGuest);
     conflicted.sort((int a, int b) -> {
       int order = getSubject(a).compareTo(getSubject(b));
       return order != 0 ? order : getField(a).compareTo(getField(b));
     });
-    return new RowListSource<>(conflicted.toIntArray(), this::describeConflicts);
+    return conflicted.toIntArray();
   }
 
   /** Returns the record with the winner of the conflict that has {@code revision} as a leaf. */

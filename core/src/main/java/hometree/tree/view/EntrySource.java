@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries of a directory or search in one order: subfolders by name, then disk entries. */
 public final class EntrySource implements PageSource<Entry> {
-  public static final int ITERATION_BATCH_ROWS = 1024;
+  private static final int ITERATION_BATCH_ROWS = 256;
   private static final long BYTES_PER_SUBFOLDER = 200;
 
   /** Chooses the paths that a client gets. */
@@ -174,8 +174,8 @@ public final class EntrySource implements PageSource<Entry> {
     return streamBatches(offset).map(Supplier::get).flatMap(List::stream).iterator();
   }
 
-  /** As {@link #iterate}, in batches that any threads may read concurrently. */
-  public Stream<Supplier<List<Entry>>> streamBatches(int offset) {
+  /** As {@link #iterate}, in batches that must be read in order. */
+  private Stream<Supplier<List<Entry>>> streamBatches(int offset) {
     EntryFactory factory = new EntryFactory(state);
     Stream<Supplier<List<Entry>>> batches =
         Stream.of(() -> subfolders.stream().skip(offset).map(factory::createEntry).toList());
@@ -184,7 +184,7 @@ public final class EntrySource implements PageSource<Entry> {
 
       ListingNames names = contents.getNames(listing);
       int start = Math.max(0, offset - subfolders.size());
-      NameSequence sequence = new NameSequence(listing, Math.max(0, start - 1));
+      NameSequence sequence = new NameSequence(listing);
       int size = listing.getSize();
       batches =
           Stream.concat(

@@ -10,6 +10,7 @@ import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.model.Volume;
+import hometree.runtime.ResourceBudget;
 import hometree.tree.MissingEntry;
 import hometree.tree.MissingQuery;
 import hometree.tree.Suggestion;
@@ -28,9 +29,6 @@ import hometree.tree.page.PageSource;
 import hometree.tree.page.RowListSource;
 import hometree.tree.structure.FolderRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -47,6 +45,12 @@ import org.roaringbitmap.RoaringBitmap;
 public final class MissingEntries {
   /** A missing record takes microseconds, so this many are worth handing to another thread. */
   private static final int RECORDS_PER_BLOCK = 2048;
+
+  /** Covers the arrays in which the missing records are sorted. */
+  private static final long BYTES_PER_CANDIDATE = 20;
+
+  /** Covers the keys and matches of one entry in {@link Suggestions}. */
+  private static final long BYTES_PER_SUBJECT = 3072;
 
   private final TreeState state;
   private final ReplicaSnapshot snapshot;
@@ -68,11 +72,28 @@ public final class MissingEntries {
   PageSource<MissingEntry> openSource(MissingQuery query) {
     String folderPath = query.folderPath();
     List<Id> folders = folderPath == null ? null : findFolderIds(folderPath);
-    int[] records =
-        (folders == null ? state.annotations.computeAllCandidates() : findLinkedRecords(folders))
-            .toArray();
+    RoaringBitmap candidates =
+        folders == null ? state.annotations.computeAllCandidates() : findLinkedRecords(folders);
+    return new RowListSource<>(
+        (int[] page) -> preparePage(query, page),
+        ResourceBudget.PROCESS
+            .getReportPool()
+            .computeResult(
+                BYTES_PER_CANDIDATE * candidates.getLongCardinality(),
+                () -> findMissingRows(candidates.toArray(), folders, query.sourcePath())));
+  }
+
+  private int[] findMissingRows(
+      int[] records, @Nullable List<Id> folders, @Nullable String sourcePath) {
     // Several blocks may find one component.
-    IntSet rows = IntSets.synchronize(new IntOpenHashSet());
+    RoaringBitmap found = new RoaringBitmap();
+    IntConsumer addRow =
+        row -> {
+          synchronized (found) {
+            found.add(table.getRecord(row));
+          }
+        };
+
     ParallelBlocks.processRange(
         state.getColumns().getExecutor(),
         0,
@@ -80,28 +101,34 @@ public final class MissingEntries {
         RECORDS_PER_BLOCK,
         () ->
             (from, to) ->
-                forEachMissingRow(Arrays.copyOfRange(records, from, to), folders, rows::add));
+                forEachMissingRow(Arrays.copyOfRange(records, from, to), folders, addRow));
     // Records are mostly in the order of their IDs, and a merge sort exploits that.
-    IntArrayList missingRecords =
-        IntArrayList.toList(rows.intStream().map(table::getRecord).sorted());
+    IntArrayList missingRecords = IntArrayList.wrap(found.toArray());
     missingRecords.sort((int a, int b) -> table.getRecordId(a).compareTo(table.getRecordId(b)));
-    return new RowListSource<>(
-        (int[] page) -> preparePage(query, page),
-        missingRecords
-            .intStream()
-            .map(snapshot::findRow)
-            .filter(row -> wasWithin(row, query.sourcePath()))
-            .toArray());
+    return missingRecords
+        .intStream()
+        .map(snapshot::findRow)
+        .filter(row -> wasWithin(row, sourcePath))
+        .toArray();
   }
 
   private Function<int[], List<MissingEntry>> preparePage(MissingQuery query, int[] page) {
-    Suggestions suggestions =
-        new Suggestions(
-            state,
-            query,
-            query.includesSuggestions()
-                ? Arrays.stream(page).mapToObj(this::findSubject).filter(Objects::nonNull).toList()
-                : List.of());
+    int[] subjectRows = query.includesSuggestions() ? page : new int[0];
+    Suggestions.Results suggestions =
+        ResourceBudget.PROCESS
+            .getReportPool()
+            .computeResult(
+                BYTES_PER_SUBJECT * subjectRows.length,
+                () ->
+                    new Suggestions(
+                            state,
+                            query,
+                            Arrays.stream(subjectRows)
+                                .mapToObj(this::findSubject)
+                                .filter(Objects::nonNull)
+                                .toList())
+                        .collectResults());
+
     return rows ->
         Arrays.stream(rows)
             .mapToObj(row -> describeEntry(row, suggestions.listSuggestions(row)))

@@ -2,12 +2,14 @@ package hometree.tree.view;
 
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.runtime.ResourceBudget;
 import hometree.tree.ComponentDetails;
 import hometree.tree.Conflict;
 import hometree.tree.DeletedFolder;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
 import hometree.tree.EntryFactory;
+import hometree.tree.LostFile;
 import hometree.tree.MissingEntry;
 import hometree.tree.MissingQuery;
 import hometree.tree.Page;
@@ -219,6 +221,20 @@ public final class SnapshotView extends AbstractView implements TreeView {
   public Page<DeletedFolder> listDeletedFolders(int limit, @Nullable String cursor) {
     return readListPage(
         cursors.deletedFolders(), () -> DeletedFolders.openSource(state), limit, cursor);
+  }
+
+  @Override
+  public Page<LostFile> listLostFiles(int limit, @Nullable String cursor) {
+    return readListPage(
+        cursors.lostFiles(),
+        () ->
+            ResourceBudget.PROCESS
+                .getReportPool()
+                .computeResult(
+                    state.household.retiredDevices().isEmpty() ? 0 : state.getRowCount() / 2,
+                    () -> new LostFiles(this)),
+        limit,
+        cursor);
   }
 
   @Override

@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Ranks the existing entries that resemble some missing ones, in one pass over the rows.
@@ -71,6 +72,34 @@ final class Suggestions {
   record Subject(int row, Id member, Anchor anchor, String lastPath) {}
 
   private record Match(int row, int rank) {}
+
+  /** The suggestions of all subjects, without the keys that have found them. */
+  static final class Results {
+    private final RecordTable table;
+    private final CanonicalPaths paths;
+    private final Map<Integer, List<Match>> matchesByRow;
+    private final RoaringBitmap unambiguousRows = new RoaringBitmap();
+
+    private Results(
+        RecordTable table, CanonicalPaths paths, Map<Integer, List<Match>> matchesByRow) {
+      this.table = table;
+      this.paths = paths;
+      this.matchesByRow = matchesByRow;
+    }
+
+    /** Returns the suggestions for the missing entry in {@code row}, the best first. */
+    List<Suggestion> listSuggestions(int row) {
+      List<Match> matches = matchesByRow.getOrDefault(row, List.of());
+      return matches.stream()
+          .map(match ->
+              new Suggestion(
+                  table.getRecordId(table.getRecord(match.row())),
+                  paths.getPath(match.row()),
+                  listEvidence(match),
+                  match.equals(matches.getFirst()) && unambiguousRows.contains(row)))
+          .toList();
+    }
+  }
 
   private final TreeState state;
   private final ReplicaSnapshot snapshot;
@@ -125,21 +154,14 @@ final class Suggestions {
     return startsWith(splitFolded(path), splitFolded(ancestor));
   }
 
-  /** Returns the suggestions for the missing entry in {@code row}, the best first. */
-  List<Suggestion> listSuggestions(int row) {
-    Subject subject = subjectsByRow.get(row);
-    List<Match> matches = matchesByRow.getOrDefault(row, List.of());
-    if (subject == null || matches.isEmpty()) {
-      return List.of();
-    }
-    return matches.stream()
-        .map(match ->
-            new Suggestion(
-                getId(match.row()),
-                paths.getPath(match.row()),
-                listEvidence(match),
-                match.equals(matches.getFirst()) && isUnambiguous(subject, matches)))
-        .toList();
+  Results collectResults() {
+    Results results = new Results(table, paths, matchesByRow);
+    matchesByRow.forEach((row, matches) -> {
+      if (isUnambiguous(Objects.requireNonNull(subjectsByRow.get(row)), matches)) {
+        results.unambiguousRows.add(row);
+      }
+    });
+    return results;
   }
 
   private void addSubject(Subject subject) {

@@ -5,7 +5,6 @@ import hometree.backup.Backup;
 import hometree.backup.BackupService;
 import hometree.backup.BackupStatus;
 import hometree.backup.HostReport;
-import hometree.backup.LostFiles;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Json;
@@ -13,6 +12,8 @@ import hometree.http.Query;
 import hometree.http.Route;
 import hometree.http.Timestamps;
 import hometree.node.Node;
+import hometree.tree.LostFile;
+import hometree.tree.Page;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -87,19 +88,17 @@ public final class BackupEndpoints implements Endpoints {
   }
 
   private void sendLostFiles(Exchange exchange) throws IOException {
-    int offset = exchange.getQuery().getInt("cursor", 0, Integer.MAX_VALUE, 0);
-    int limit = TreeEndpoints.parseLimit(exchange.getQuery());
-    exchange.reservePage(limit);
-    LostFiles lost = LostFiles.findFiles(node.getTree().getView(), offset, limit);
+    Query query = exchange.getQuery();
+    Page<LostFile> page =
+        node.getTree()
+            .getView()
+            .listLostFiles(TreeEndpoints.parseLimit(query), query.findString("cursor"));
     exchange.sendJson(json -> {
-      json.writeNumberField("total_count", lost.fileCount());
-      json.writeNumberField("byte_count", lost.byteCount());
-      long end = (long) offset + limit;
-      json.writeStringField("next_cursor", end < lost.fileCount() ? Long.toString(end) : null);
-      Json.writeObjects(
+      json.writeNumberField(
+          "byte_count", page.entries().isEmpty() ? 0 : page.entries().getFirst().totalByteCount());
+      EntryWriter.writePage(
           json,
-          "entries",
-          lost.files(),
+          page,
           (item, file) -> {
             entryWriter.writeMembers(item, file.entry());
             item.writeBooleanField("has_older_version", file.hasOlderVersion());

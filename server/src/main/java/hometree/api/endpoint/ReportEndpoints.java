@@ -98,7 +98,7 @@ public final class ReportEndpoints implements Endpoints {
     exchange.sendJson(json -> {
       json.writeNumberField("total_count", duplicates.groupCount());
       json.writeNumberField("redundant_bytes", duplicates.redundantBytes());
-      json.writeNumberField("uncompared_count", UncomparedFiles.countCandidates(view));
+      json.writeNumberField("uncompared_count", duplicates.uncomparedCount());
       Json.writeObjects(
           json,
           "groups",
