@@ -2,6 +2,11 @@ package hometree.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.tree.report.DiskUsage;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.ArrayList;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
@@ -98,6 +103,46 @@ class HeapBoundsTest extends TreeFixture {
     }
 
     assertThat(cursors.expireCursors()).isBetween(1, 50);
+  }
+
+  @Test
+  void concurrentListingsBeyondTheBudgetKeepTheirCursors() {
+    TreeIndex states = new TreeIndex(replica::getSnapshot, Runnable::run, () -> now, 1 << 28);
+    CursorStore<Integer> cursors = new CursorStore<>(() -> now, 1 << 20);
+    int[] rows = IntStream.range(0, 400_000).toArray();
+    List<Page<Integer>> pages = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      pages.add(cursors.readFirstPage(states.getState(),
+          () -> new RowListSource<>(rows, batch -> Arrays.stream(batch).boxed().toList()), _ -> 0, 1));
+    }
+
+    for (int offset = 1; offset < 4; offset++) {
+      pages.replaceAll(page -> cursors.readNextPage(page.nextCursor(), 1));
+
+      assertThat(pages).extracting(page -> page.entries().getFirst()).containsOnly(offset);
+    }
+  }
+
+  @Test
+  void diskUsageAllocatesInProportionToTheGroups() {
+    int dayCount = 2000;
+    replica.write(transaction -> {
+      for (int day = 0; day < dayCount; day++) {
+        transaction.create(new Body(RecordType.FILE, false, volume, (day + ".jpg").getBytes(StandardCharsets.UTF_8),
+            1, Duration.ofDays(day + 1).toMillis(), Body.NO_DATE, Id.NONE));
+      }
+      return true;
+    });
+    editor.createFolder("/Days", "kind:photo", List.of("day"));
+    DiskUsage.measurePath(tree.getView(), "/Devices", 1);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    DiskUsage usage = DiskUsage.measurePath(tree.getView(), "/Days", 1);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(dayCount * 30_000L);
+    assertThat(usage.childCount()).isEqualTo(dayCount);
+    assertThat(usage.total().fileCount()).isEqualTo(dayCount);
   }
 
   @Test

@@ -3,6 +3,8 @@ package hometree.tree.page;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.tree.LostFile;
+import java.util.stream.Stream;
 import hometree.codec.BodyCodec;
 import hometree.model.Body;
 import hometree.model.DeviceId;
@@ -84,6 +86,19 @@ class TreeViewTest extends TreeFixture {
     put(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + phone), Body.ofText(""));
     put(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + NAS), Body.ofText(""));
     assertThat(listNames("/Devices")).containsExactly("nas");
+  }
+
+  @Test
+  void pagesOfLostFilesComeFromOneSnapshot() {
+    List<Id> files = Stream.of("a", "b", "c").map(name -> create(createFileBody(volume, name, 10))).toList();
+    put(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + NAS), Body.ofText(""));
+    String cursor = tree.getView().listLostFiles(1, null).nextCursor();
+    deleteEntry(files.getFirst());
+
+    List<LostFile> rest = tree.getView().listLostFiles(2, cursor).entries();
+
+    assertThat(rest).extracting(file -> file.entry().name()).containsExactly("b", "c");
+    assertThat(rest).extracting(LostFile::totalByteCount).containsOnly(30L);
   }
 
   @Test
