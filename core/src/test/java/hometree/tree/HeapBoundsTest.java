@@ -2,11 +2,7 @@ package hometree.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.tree.report.DiskUsage;
-import java.lang.management.ManagementFactory;
 import com.sun.management.ThreadMXBean;
-import java.time.Duration;
-import java.util.ArrayList;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
@@ -16,9 +12,13 @@ import hometree.model.RecordType;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.page.CursorStore;
 import hometree.tree.page.RowListSource;
+import hometree.tree.report.DiskUsage;
 import hometree.tree.service.TreeIndex;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -112,8 +112,12 @@ class HeapBoundsTest extends TreeFixture {
     int[] rows = IntStream.range(0, 400_000).toArray();
     List<Page<Integer>> pages = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
-      pages.add(cursors.readFirstPage(states.getState(),
-          () -> new RowListSource<>(rows, batch -> Arrays.stream(batch).boxed().toList()), _ -> 0, 1));
+      pages.add(
+          cursors.readFirstPage(
+              states.getState(),
+              () -> new RowListSource<>(rows, batch -> Arrays.stream(batch).boxed().toList()),
+              _ -> 0,
+              1));
     }
 
     for (int offset = 1; offset < 4; offset++) {
@@ -128,8 +132,16 @@ class HeapBoundsTest extends TreeFixture {
     int dayCount = 2000;
     replica.write(transaction -> {
       for (int day = 0; day < dayCount; day++) {
-        transaction.create(new Body(RecordType.FILE, false, volume, (day + ".jpg").getBytes(StandardCharsets.UTF_8),
-            1, Duration.ofDays(day + 1).toMillis(), Body.NO_DATE, Id.NONE));
+        transaction.create(
+            new Body(
+                RecordType.FILE,
+                false,
+                volume,
+                (day + ".jpg").getBytes(StandardCharsets.UTF_8),
+                1,
+                Duration.ofDays(day + 1).toMillis(),
+                Body.NO_DATE,
+                Id.NONE));
       }
       return true;
     });
@@ -140,7 +152,8 @@ class HeapBoundsTest extends TreeFixture {
 
     DiskUsage usage = DiskUsage.measurePath(tree.getView(), "/Days", 1);
 
-    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(dayCount * 30_000L);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(dayCount * 30_000L);
     assertThat(usage.childCount()).isEqualTo(dayCount);
     assertThat(usage.total().fileCount()).isEqualTo(dayCount);
   }

@@ -3,8 +3,6 @@ package hometree.tree.page;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.tree.LostFile;
-import java.util.stream.Stream;
 import hometree.codec.BodyCodec;
 import hometree.model.Body;
 import hometree.model.DeviceId;
@@ -15,6 +13,7 @@ import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Volume;
 import hometree.tree.Entry;
+import hometree.tree.LostFile;
 import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TreeViewTest extends TreeFixture {
@@ -90,7 +90,8 @@ class TreeViewTest extends TreeFixture {
 
   @Test
   void pagesOfLostFilesComeFromOneSnapshot() {
-    List<Id> files = Stream.of("a", "b", "c").map(name -> create(createFileBody(volume, name, 10))).toList();
+    List<Id> files =
+        Stream.of("a", "b", "c").map(name -> create(createFileBody(volume, name, 10))).toList();
     put(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + NAS), Body.ofText(""));
     String cursor = tree.getView().listLostFiles(1, null).nextCursor();
     deleteEntry(files.getFirst());
