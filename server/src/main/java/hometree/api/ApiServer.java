@@ -216,6 +216,7 @@ public final class ApiServer implements AutoCloseable {
           json.writeStringField("process_token", processOwner.token());
         }));
     lan.restoreListener();
+    partIndexes.prepareForPairedPhones();
   }
 
   private void startListener(HttpListener target, RequestGuard guard) {

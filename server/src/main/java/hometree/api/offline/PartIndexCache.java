@@ -66,6 +66,9 @@ public final class PartIndexCache implements AutoCloseable {
   private final Job preparationJob;
   private volatile int preparedRowCount;
 
+  /** Whether the first preparation is running, to which all background work yields. */
+  private volatile boolean isStarting;
+
   /** Lives as long as a response uses it. Guarded by this. */
   private WeakReference<EarlyRows> earlyRows = new WeakReference<>(null);
 
@@ -82,6 +85,16 @@ public final class PartIndexCache implements AutoCloseable {
     node.getTree().setValueWriterFactory(this::createValueWriter);
     node.getReplica().addListener(this::observeSnapshot);
     observeSnapshot(node.getReplica().getSnapshot());
+  }
+
+  /** Prepares at once after a start, when a phone that has waited for this device is likely. */
+  public void prepareForPairedPhones() {
+    if (node.getReplica().getSnapshot().getRowCount() > MIN_BACKLOG_ROWS
+        && !listPairedGrants.get().isEmpty()) {
+      isStarting = true;
+      preparationJob.skipPause();
+      preparationJob.signal();
+    }
   }
 
   @Override
@@ -191,10 +204,28 @@ public final class PartIndexCache implements AutoCloseable {
   }
 
   private boolean prepareIndexes(BooleanSupplier isSliceOver) {
-    if (node.getScheduler().getLoad().hasBulkWork()) {
+    LoadSignal load = node.getScheduler().getLoad();
+    // After a failure or a peer's backlog, the rest is ordinary maintenance.
+    boolean isAwaited = isStarting && !load.hasBacklog();
+    isStarting = false;
+    if (isAwaited) {
+      try (var _ = load.startWaiter()) {
+        isStarting = deriveBlocks(isSliceOver);
+      }
+      if (isStarting) {
+        preparationJob.skipPause();
+      }
+      return isStarting;
+    }
+    if (load.hasBulkWork()) {
       preparationJob.signalAfter(LoadSignal.QUIET_PERIOD);
       return false;
     }
+    return deriveBlocks(isSliceOver);
+  }
+
+  /** Returns whether blocks remain. */
+  private boolean deriveBlocks(BooleanSupplier isSliceOver) {
     ReplicaSnapshot snapshot = node.getReplica().getSnapshot();
     snapshot.getTable().startEpoch();
     for (Grant grant : listPairedGrants.get()) {

@@ -31,13 +31,7 @@ class PartIndexCacheTest {
   void restartedDeviceEvaluatesNoRuleForAPhone(@TempDir Path directory) {
     TestDevice first = TestDevice.createHousehold(directory.resolve("home"), "nas");
     Replica replica = first.node().getReplica();
-    Volume volume = new Volume("disk", replica.getDeviceId(), true);
-    Id disk = replica.write(transaction -> transaction.create(BodyCodec.encodeVolume(volume)));
-    replica.write(transaction ->
-        IntStream.range(0, IMAGE_FILE_COUNT)
-            .mapToObj(number -> Body.of(RecordType.FILE, disk, ("f" + number).getBytes(UTF_8)))
-            .map(transaction::create)
-            .toList());
+    createFiles(replica, IMAGE_FILE_COUNT);
     first.node().getTree().getEditor().putFolder("/Sevens", "name:*7?7*", List.of());
     try (PartIndexCache cache = new PartIndexCache(first.node(), List::of)) {
       cache.start();
@@ -55,6 +49,24 @@ class PartIndexCacheTest {
   }
 
   @Test
+  void startPreparesForPairedPhonesDespiteBulkWork(@TempDir Path directory) {
+    try (TestDevice device = TestDevice.createHousehold(directory.resolve("home"), "nas");
+        PartIndexCache cache = new PartIndexCache(device.node(), () -> List.of(Grant.UNLIMITED))) {
+      createFiles(device.node().getReplica(), 21_000);
+
+      cache.start();
+      cache.prepareForPairedPhones();
+
+      waitUntil(
+          "all blocks are derived",
+          () -> {
+            device.node().getScheduler().getLoad().recordBulkWork();
+            return areBlocksDerived(cache);
+          });
+    }
+  }
+
+  @Test
   void derivesThePairedClientsBlocksBeforeAnyRequest(@TempDir Path directory) throws IOException {
     Path disk = Files.createDirectory(directory.resolve("disk"));
     for (int index = 0; index < FILE_COUNT; index++) {
@@ -66,14 +78,24 @@ class PartIndexCacheTest {
 
       cache.start();
 
-      waitUntil(
-          "all blocks are derived",
-          () -> {
-            PartIndex index = cache.findIndex(Grant.UNLIMITED);
-            return index != null && index.blocks.values().stream().allMatch(LazyBlock::isDerived);
-          });
+      waitUntil("all blocks are derived", () -> areBlocksDerived(cache));
       assertThat(cache.loadIndex(Grant.UNLIMITED).view.getVisibleRows().getCardinality())
           .isEqualTo(FILE_COUNT);
     }
+  }
+
+  private static void createFiles(Replica replica, int fileCount) {
+    Volume volume = new Volume("disk", replica.getDeviceId(), true);
+    Id disk = replica.write(transaction -> transaction.create(BodyCodec.encodeVolume(volume)));
+    replica.write(transaction ->
+        IntStream.range(0, fileCount)
+            .mapToObj(number -> Body.of(RecordType.FILE, disk, ("f" + number).getBytes(UTF_8)))
+            .map(transaction::create)
+            .toList());
+  }
+
+  private static boolean areBlocksDerived(PartIndexCache cache) {
+    PartIndex index = cache.findIndex(Grant.UNLIMITED);
+    return index != null && index.blocks.values().stream().allMatch(LazyBlock::isDerived);
   }
 }
