@@ -9,9 +9,6 @@ between, the file is not hidden, so it is in the phone's scope.
 --control saves by renaming a temporary file over the diary.
 """
 
-# Expected failure: read the hidden file
-# Attempts: 2
-
 from disk_support import IS_CONTROL, run_case, start_household, write_file
 from household import wait_until
 from phone_support import enable_lan_listener, send_lan_request

@@ -7,9 +7,6 @@ Cause: no revision of a file explains why it left the source, so SourceCompariso
 the first unseen change of any kind, which can be the backup's own report, instead of from the volume's removal.
 """
 
-# Expected failure: expected the files with status 0
-# Attempts: 3
-
 import shutil
 
 from backups_support import SOURCE, VAULT, mark_time, restore_path, start_laptop_and_nas, wait_for_backups

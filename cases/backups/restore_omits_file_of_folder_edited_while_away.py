@@ -8,8 +8,6 @@ Cause: SourceComparison evaluates only the present folders and rules, and checkF
 unseen edits of one folder, not between the last plan and a single one.
 """
 
-# Expected failure: expected second.jpg to be restored, or status 3
-
 from backups_support import SOURCE, VAULT, mark_time, restore_path, start_laptop_and_nas, wait_for_backups
 from network_support import IS_CONTROL, run_case
 

@@ -7,8 +7,6 @@ Cause (inferred): the removed volume has no listing, so SourceComparison.deriveS
 that can have made the file leave the source, and ends its span there as certain.
 """
 
-# Expected failure: expected a version of thesis.txt
-
 from backups_support import VAULT, mark_time, restore_path, start_laptop_and_nas, wait_for_backups
 from network_support import IS_CONTROL, run_case
 

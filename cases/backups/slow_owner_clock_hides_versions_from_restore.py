@@ -7,8 +7,6 @@ Cause: the revision is dated before the span that it ends, so FileHistory.replac
 time selects, and marks nothing as uncertain.
 """
 
-# Expected failure: expected the original at one of the times
-
 from backups_support import DAY_S, SOURCE, VAULT, mark_time, restore_path, start_laptop_and_nas, wait_for_backups
 from network_support import IS_CONTROL, run_case
 

@@ -4,7 +4,6 @@ Trigger: the device runs while the directory is copied to a new name on a nested
 Cause: only a new directory with the excluded one's name is held back. Any other is recorded as a copy.
 --control renames the directory within its file system. Needs root.
 """
-# Expected failure: during and after the move
 
 import shutil
 import time

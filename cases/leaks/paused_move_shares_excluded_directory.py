@@ -6,8 +6,6 @@ smaller than its source. The tree then lists the target, so it also stays shared
 --control does not stall. Needs root.
 """
 
-# Expected failure: expected no file of the excluded directory
-
 import shutil
 
 from household import wait_until

@@ -7,9 +7,6 @@ write for a file whose digest a comparison has put into Fields.FINGERPRINT.
 --control does not rename the file.
 """
 
-# Expected failure: expected the mode 0o600
-# Attempts: 3
-
 import os
 import stat
 

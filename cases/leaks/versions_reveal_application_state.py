@@ -6,8 +6,6 @@ Cause (confirmed by reading): DisplacedFileFilter looks for their signatures onl
 --control omits the deletion.
 """
 
-# Expected failure: expected the laptop to list only the version of letter.txt
-
 from client_support import require
 from household import wait_for_convergence
 from network_support import IS_CONTROL, run_case

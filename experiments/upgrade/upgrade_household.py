@@ -77,6 +77,10 @@ def read_state(device):
     }
 
 
+def read_release(device):
+    return re.search(r"hometree (\S+)", run_command(device.launcher, "--version"))[1]
+
+
 def read_protocol_version(device):
     return int(re.search(r"peer protocol (\d+)", run_command(device.launcher, "--version"))[1])
 
@@ -202,6 +206,7 @@ class UpgradeScenario:
         self.desktop.run_cli("put", self.root / "upload.txt", VAULT)
         self.desktop.run_cli("backup", "add", f"{DOCS}/tax", "--to", VAULT)
         self.desktop.run_cli("backup", "wait")
+        self.backup_release = read_release(self.nas)
         self.backup_time = datetime.datetime.now(datetime.UTC).isoformat()
         write_files(self.docs, {"tax/b.txt": "overwritten"})
         self.desktop.rescan_volumes()
@@ -212,8 +217,9 @@ class UpgradeScenario:
             output_directory = self.root / "restored"
             arguments = "backup", "restore", f"{DOCS}/tax", output_directory, "--before", self.backup_time
             result = self.laptop.run_cli(*arguments, check=False)
-            # A catalog of 0.4.0 cannot prove that it has missed no change.
-            expected_status = 3 if "an earlier hometree recorded that time" in result.stderr else 0
+            # A catalog of 0.4.0 cannot prove that it has missed no change, and later versions say so.
+            is_unproven = self.backup_release == "0.4.0" != read_release(self.laptop)
+            expected_status = 3 if is_unproven else 0
             self.check_equal(f"the status of the restore, with {result.stderr!r}", result.returncode, expected_status)
             restored = {path.name: path.read_text() for path in output_directory.iterdir()}
             self.check_equal("the restored files", restored, {"a.txt": "docs tax/a", "b.txt": "docs tax/b"})

@@ -6,6 +6,6 @@
 
 **Cause.** No revision of a file explains why it left the source, so `SourceComparison.deriveSpans` marks it as uncertain from the first unseen change of any kind, not from the volume's removal.
 
-**Fix:** open.
+**Fix.** The removal is [part of each file's trace](restore-omits-file-saved-before-volume-removal.md). If the volume was the source, its files last until the new one was added.
 
-**Test.** `restore_after_volume_replacement_names_every_file.py`.
+**Test.** `restore_after_volume_replacement_names_every_file.py`. `RestoreHistoryTest.editsOfTheSourcesHideNoFile`.

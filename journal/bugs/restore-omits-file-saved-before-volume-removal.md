@@ -6,6 +6,6 @@
 
 **Cause.** Inferred: the removed volume has no listing, so the save counts as the one change that can have made the file leave the source.
 
-**Fix:** open.
+**Fix.** `FormerParts` gives each removed volume its former folder and its removal, which the trace of a file replays. After a volume's rename, or its move to another host, the file is uncertain.
 
-**Test.** `restore_omits_file_saved_before_volume_removal.py`.
+**Test.** `restore_omits_file_saved_before_volume_removal.py`. `RestoreHistoryTest.editsOfTheSourcesHideNoFile`.

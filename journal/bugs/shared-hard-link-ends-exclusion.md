@@ -6,8 +6,8 @@
 
 **Cause.** A directory that resembles an excluded one counted as a shared copy if the inode of any sampled file was listed.
 
-**Fix.** Most of the sampled files must be listed.
+**Fix.** Most of the sampled files must be listed. That still ended the exclusion if most had shared links, so a file now counts only if its record has left its own path.
 
 **Cost.** None.
 
-**Test.** `cases/leaks/shared_hard_link_ends_exclusion.py`.
+**Test.** `cases/leaks/shared_hard_link_ends_exclusion.py`; `ExcludedDirectoryTest.filesWithSharedHardLinksStayExcludedInANewDirectory`.

@@ -6,6 +6,6 @@
 
 **Cause.** The revision is dated before the span that it ends, so `FileHistory.replaceSpans` leaves an empty span, and marks nothing as uncertain.
 
-**Fix:** open.
+**Fix.** If a plan would leave a copy that no time selects, the change is dated when the host learns of it, and the former content is restored as uncertain until then. Comparing with the time of the copy was rejected: a duplicate that is made while the owner is away is later than the overwrite.
 
 **Test.** `slow_owner_clock_hides_versions_from_restore.py`.

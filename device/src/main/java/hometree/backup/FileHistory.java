@@ -27,6 +27,9 @@ record FileHistory(
   /** Up to this many spans of a folder keep their versions, which another backup may hold. */
   private static final int MAX_UNMERGED_SPANS = 32;
 
+  /** While a clock is behind a record's last revision, each further one is dated 1 ms later. */
+  private static final int MAX_INSTANT_MILLIS = 16;
+
   static FileHistory createEmpty(Id file, boolean isDirectory) {
     return new FileHistory(file, Id.NONE, Id.NONE, isDirectory, List.of(), List.of());
   }
@@ -70,6 +73,18 @@ record FileHistory(
   boolean hasIntactCopy(Id version) {
     Copy copy = findCopy(version);
     return copy != null && !copy.isDamaged();
+  }
+
+  /** Returns whether a time restores a copy that no time restores in {@code later}. */
+  boolean losesCopyIn(FileHistory later) {
+    return copies.stream().anyMatch(copy -> isSelectable(copy) && !later.isSelectable(copy));
+  }
+
+  private boolean isSelectable(Copy copy) {
+    return spans.stream()
+        .anyMatch(span ->
+            span.version().equals(copy.version())
+                && span.toMillis() > span.fromMillis() + MAX_INSTANT_MILLIS);
   }
 
   boolean needsCopy() {

@@ -77,7 +77,7 @@ final class OpenBackup implements AutoCloseable {
           Retention.limitToHouseholdDate(
               context.clock().millis(), context.replica().getSnapshot().getHousehold());
     }
-    planner = new Planner(context, store, backup.volume(), this::publishHistories);
+    planner = new Planner(context, store, backup, this::publishHistories);
     Predecessors predecessors = new Predecessors(context, store.catalog.index, backup.id());
     fetcher = new Fetcher(context, store, predecessors, onProgress);
     expirer = new Expirer(context, store.catalog, predecessors, this::saveHistories);

@@ -54,6 +54,7 @@ final class PlanPreview {
             view,
             files,
             changes,
+            backup.getSourceRecordId(),
             new Retention.Time(
                 context.clock().millis(), catalog.state.retention.getRunningMillis()));
   }

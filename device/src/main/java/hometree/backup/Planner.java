@@ -26,6 +26,7 @@ final class Planner {
   private final BackupContext context;
   private final CopyStore store;
   private final Id managedVolume;
+  private final Id originalSource;
   private final Consumer<Collection<FileHistory>> onCompared;
   private final List<FileHistory> comparedBatch = new ArrayList<>();
   private final List<FileHistory> changedBatch = new ArrayList<>();
@@ -46,11 +47,12 @@ final class Planner {
   Planner(
       BackupContext context,
       CopyStore store,
-      Id managedVolume,
+      Backup backup,
       Consumer<Collection<FileHistory>> onCompared) {
     this.context = context;
     this.store = store;
-    this.managedVolume = managedVolume;
+    managedVolume = backup.volume();
+    originalSource = backup.getSourceRecordId();
     this.onCompared = onCompared;
   }
 
@@ -74,7 +76,8 @@ final class Planner {
     UnseenChanges changes =
         new UnseenChanges(
             snapshot, state.position, plannedRows == null ? 0 : plannedRows.findNextRow(snapshot));
-    SourceComparison comparison = new SourceComparison(view, files, changes, getTime());
+    SourceComparison comparison =
+        new SourceComparison(view, files, changes, originalSource, getTime());
     finishStep.run();
     // A rebuilt index numbers the records anew.
     int newRebuildCount = context.replica().getRebuildCount();

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,13 @@ record RecordHistory(List<Revision> revisions, Interval gap) {
       previousMillis = revision.timestamp();
     }
     return new RecordHistory(List.copyOf(revisions), gap);
+  }
+
+  /** Returns the revisions of this record and of {@code other} as one history. */
+  RecordHistory join(RecordHistory other) {
+    return new RecordHistory(
+        Stream.concat(revisions.stream(), other.revisions.stream()).sorted().toList(),
+        gap.join(other.gap));
   }
 
   static boolean isCreation(Revision revision) {

@@ -13,6 +13,7 @@ import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.tree.TreeView;
 import hometree.tree.column.Names;
+import hometree.tree.identity.Component;
 import hometree.tree.rule.Dependency;
 import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleEvaluator;
@@ -22,7 +23,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -37,14 +40,17 @@ final class SourceComparison {
   private final TreeView view;
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
+  private final FormerParts formerParts;
   private final SourceHistory sourceHistory;
   private final Retention.Time now;
   private final Map<String, SourceFiles.Listing> listingsByFolder = new HashMap<>();
+  private final Set<String> formerFolders = new HashSet<>();
   private final Map<Rule, RuleEvaluator> evaluators = new HashMap<>();
 
   /** The volumes that can have an entry of the source. */
   private final Set<Id> volumes = new HashSet<>();
 
+  private final List<SourceFiles.Listing> ruleListings;
   private final boolean hasOnlyVolumes;
   private final Interval folderChanges;
 
@@ -53,24 +59,36 @@ final class SourceComparison {
 
   private Id gapId = Id.NONE;
 
-  SourceComparison(TreeView view, SourceFiles files, UnseenChanges changes, Retention.Time now) {
+  /** {@code originalSource} is the {@link Backup#getSourceRecordId}. */
+  SourceComparison(
+      TreeView view,
+      SourceFiles files,
+      UnseenChanges changes,
+      Id originalSource,
+      Retention.Time now) {
     this.view = view;
     this.files = files;
     this.changes = changes;
     this.now = now;
     snapshot = view.getSnapshot();
     table = snapshot.getTable();
-    sourceHistory = new SourceHistory(snapshot, files, changes, now.wallMillis());
+    formerParts = new FormerParts(view, files, changes, originalSource);
+    formerParts.foldersById.values().forEach(folder -> formerFolders.add(folder.folder()));
+    sourceHistory = new SourceHistory(view, files, formerParts, changes, now.wallMillis());
     files.listings.forEach(listing -> listingsByFolder.put(listing.folder(), listing));
+    ruleListings =
+        files.listingsById.values().stream().filter(each -> each.findRule() != null).toList();
+    Set<Id> containers = new HashSet<>(files.listingsById.keySet());
+    containers.addAll(formerParts.foldersByContainer.keySet());
     if (files.isVirtual()) {
       volumes.addAll(snapshot.getHousehold().volumes().keySet());
     } else {
-      for (Id id : files.listingsById.keySet()) {
+      for (Id id : containers) {
         int row = snapshot.findRow(table.findRecord(id));
         volumes.add(table.getType(row).isDiskEntry() ? view.getRowAccess().findVolume(row) : id);
       }
     }
-    hasOnlyVolumes = volumes.containsAll(files.listingsById.keySet());
+    hasOnlyVolumes = volumes.containsAll(containers);
     folderChanges = changes.timesByFolder.values().stream().reduce(Interval.EMPTY, Interval::join);
     changes.timesByFolder.forEach(this::checkFolder);
   }
@@ -79,10 +97,16 @@ final class SourceComparison {
   RoaringBitmap findChangedRecords() {
     RoaringBitmap records = new RoaringBitmap();
     RoaringBitmap descendantRows = new RoaringBitmap();
-    for (int record :
-        files.isVirtual()
-            ? RoaringBitmap.or(changes.entryRecords, changes.annotatedRecords)
-            : changes.entryRecords) {
+    RoaringBitmap changed = changes.entryRecords.clone();
+    if (files.isVirtual()) {
+      changed.or(changes.annotatedRecords);
+      Component.forEachComponent(
+          snapshot,
+          changes.annotatedRecords,
+          component ->
+              component.streamMemberRows().forEach(row -> changed.add(table.getRecord(row))));
+    }
+    for (int record : changed) {
       int row = snapshot.findRow(record);
       RecordType type = row == NONE ? null : table.getType(row);
       if ((type == RecordType.FILE || type == RecordType.DIRECTORY)
@@ -147,16 +171,26 @@ final class SourceComparison {
       Map<String, Placement> placements = trace.findPlacements(millis);
       folders.addAll(placements == null ? Set.of() : placements.keySet());
     }
-    List<Span> recordedSpans = history.spans();
+    FileHistory recorded = history;
     for (String folder : folders) {
       history =
           deriveSpans(new SpanDeriver(history, folder, listed.get(folder), trace, now), row, times);
     }
-    if (folders.isEmpty() && times.hasDuration()) {
-      history = deriveUnlistedSpans(history, row, trace, times);
+    // The owner's clock has fallen back behind a content that was copied.
+    if (times.start() < now.wallMillis() && recorded.losesCopyIn(history)) {
+      history = recorded;
+      for (String folder : folders) {
+        history =
+            new SpanDeriver(history, folder, listed.get(folder), trace, now)
+                .recordBackdated(times.start());
+      }
     }
+    if (folders.isEmpty() && times.hasDuration()) {
+      checkDiscardedPlacements(history.file(), trace);
+    }
+    history = deriveUnlistedSpans(history, row, trace, times, folders);
     history = equateRenamedVersions(history, trace.history.revisions());
-    return history.spans().equals(recordedSpans) && snapshot.covers(history.revision())
+    return history.spans().equals(recorded.spans()) && snapshot.covers(history.revision())
         ? history
         : history.withOrigin(findVolume(history, trace), table.getRevisionId(row));
   }
@@ -171,14 +205,14 @@ final class SourceComparison {
         listingsByFolder.getOrDefault(
             deriver.folder(), listingsByFolder.get(SourceFiles.toPathPrefix(deriver.folder())));
     SourceHistory.Trace trace = deriver.trace();
-    boolean isOwnFolderChanged = listing == null || isFolderChanged(listing.node());
-    boolean isGrouped =
-        listing != null
-            && listing.node() != null
-            && !listing.node().getDefinition().levels().isEmpty();
+    boolean isRemovedVolume =
+        listing == null && formerParts.foldersByContainer.containsValue(deriver.folder());
+    boolean isOwnFolderChanged =
+        formerFolders.contains(SourceFiles.toPathPrefix(deriver.folder()))
+            || (listing == null ? !isRemovedVolume : isFolderChanged(listing.node()));
     if (!times.isEmpty()
         && !isOwnFolderChanged
-        && !isGrouped
+        && !isGrouped(listing)
         && deriver.isExplainedFrom(times.start())) {
       return deriver.recordTraced(times.start());
     }
@@ -193,9 +227,14 @@ final class SourceComparison {
                 && !isTraced
                 && times.equals(trace.getUnseenTimes())
                 && deriver.findTraced(times.start() - 1) == null
-            ? trace.ownChanges.join(trace.annotations)
+            ? trace.ownChanges.join(trace.annotations).join(trace.removals)
             : times;
     if (deriver.isCurrent()) {
+      // Between an edit of the rule and a change of the entry, it may not have matched.
+      causes =
+          rule == null || causes.isEmpty()
+              ? causes
+              : causes.join(findFolderEdits(Objects.requireNonNull(listing).node()));
       return causes.hasDuration() ? deriver.recordUncertain(causes, null) : deriver.history();
     }
     long recordedMillis = deriver.history().findLastChangeMillis(deriver.folder());
@@ -210,10 +249,12 @@ final class SourceComparison {
     if (isOwnFolderChanged && files.isVirtual()) {
       causes = causes.join(folderChanges);
     }
+    // A volume can be renamed, or go to another host, at any of the changes.
+    boolean hasLostVolume = listing == null && !files.isVirtual() && trace.removals.isEmpty();
     // Whether a directory is empty depends on other records.
-    if (causes.isEmpty() || deriver.history().isDirectory()) {
+    if (causes.isEmpty() || hasLostVolume || deriver.history().isDirectory()) {
       Interval all =
-          deriver.history().isDirectory() && !changes.entryTimes.isEmpty()
+          deriver.history().isDirectory() && !hasLostVolume && !changes.entryTimes.isEmpty()
               ? changes.entryTimes
               : changes.getTimes();
       long endMillis = all.isEmpty() ? now.wallMillis() : Math.min(all.end(), now.wallMillis());
@@ -250,62 +291,112 @@ final class SourceComparison {
     return result;
   }
 
-  /** Considers an entry that was not listed before its changes, and is not after them. */
-  private FileHistory deriveUnlistedSpans(
-      FileHistory history, int row, SourceHistory.Trace trace, Interval times) {
+  /** In a discarded revision, an entry can have been anywhere on its volume. */
+  private void checkDiscardedPlacements(Id file, SourceHistory.Trace trace) {
     Revision winner = trace.history.revisions().getLast();
-    // In a discarded revision, an entry can have been anywhere on its volume.
-    if ((changes.mayBeNew(history.file()) || !hasOnlyVolumes)
+    if ((changes.mayBeNew(file) || !hasOnlyVolumes)
         && mayWriteSource(snapshot.getAuthor(winner.id()))) {
       addGap(trace.history.gap(), winner.id());
     }
-    if (history.isDirectory() || trace.history.revisions().getFirst().body().isCompactTombstone()) {
+  }
+
+  /**
+   * Considers the rule folders, apart from {@code folders}, that may have had the entry between.
+   */
+  private FileHistory deriveUnlistedSpans(
+      FileHistory history,
+      int row,
+      SourceHistory.Trace trace,
+      Interval times,
+      Set<String> folders) {
+    Revision first = trace.history.revisions().getFirst();
+    if (times.isEmpty() || history.isDirectory() || first.body().isCompactTombstone()) {
       return history;
     }
-    FileHistory result = history;
-    for (SourceFiles.Listing listing : Set.copyOf(files.listingsById.values())) {
-      Rule rule = listing.findRule();
-      if (rule != null && mayHaveMatched(rule, row, trace)) {
-        Revision first = trace.history.revisions().getFirst();
-        Placement guess =
-            new Placement(
-                listing.folder() + Names.decodeName(first.body().data()),
-                first.body().parent(),
-                Id.NONE);
-        result =
-            new SpanDeriver(result, listing.folder(), null, trace, now)
-                .recordUncertain(times, guess);
+    Map<String, Interval> timesByFolder = new TreeMap<>();
+    for (SourceFiles.Listing listing : ruleListings) {
+      Rule rule = Objects.requireNonNull(listing.findRule());
+      // A new rule can match what the entry was before its changes.
+      long ruleMillis = findFolderEdits(listing.node()).start();
+      boolean isRuleNew = ruleMillis < times.start();
+      // The folder omits a matching file as clutter, or lists a copy of it.
+      if ((isRuleNew || times.hasDuration())
+          && folders.stream().noneMatch(folder -> isListedBy(folder, listing))
+          && !getEvaluator(rule).matchesRow(row)
+          && mayHaveMatched(rule, row, trace, ruleMillis < times.end())) {
+        timesByFolder.put(listing.folder(), isRuleNew ? times.extendTo(ruleMillis) : times);
       }
+    }
+    for (FormerParts.FormerRule former : formerParts.rules) {
+      if (times.start() < former.endMillis()
+          && !folders.contains(former.folder())
+          && (getEvaluator(former.rule()).matchesRow(row)
+              || mayHaveMatched(former.rule(), row, trace, /* includesSeen= */ false))) {
+        timesByFolder.merge(
+            former.folder(), new Interval(times.start(), former.endMillis()), Interval::join);
+      }
+    }
+    FileHistory result = history;
+    for (Map.Entry<String, Interval> entry : timesByFolder.entrySet()) {
+      Placement guess =
+          new Placement(
+              entry.getKey() + Names.decodeName(first.body().data()),
+              first.body().parent(),
+              Id.NONE);
+      result =
+          new SpanDeriver(result, entry.getKey(), null, trace, now)
+              .recordUncertain(entry.getValue(), guess);
     }
     return result;
   }
 
-  private boolean mayHaveMatched(Rule rule, int row, SourceHistory.Trace trace) {
-    RuleEvaluator evaluator =
-        evaluators.computeIfAbsent(
-            rule,
-            _ -> new RuleEvaluator(rule, snapshot, view.getColumns(), view.getDirectoryResolver()));
-    if (evaluator.matchesRow(row)) {
-      return false; // The folder omits it as clutter, or lists a copy of it.
-    }
-    if (!trace.annotations.isEmpty()
+  /** Returns whether {@code folder} is that of {@code listing}, or one of its groups. */
+  private static boolean isListedBy(String folder, SourceFiles.Listing listing) {
+    return folder.equals(listing.folder())
+        || (isGrouped(listing) && folder.startsWith(listing.folder()));
+  }
+
+  private static boolean isGrouped(SourceFiles.@Nullable Listing listing) {
+    return listing != null
+        && listing.node() != null
+        && !listing.node().getDefinition().levels().isEmpty();
+  }
+
+  private RuleEvaluator getEvaluator(Rule rule) {
+    return evaluators.computeIfAbsent(
+        rule,
+        _ -> new RuleEvaluator(rule, snapshot, view.getColumns(), view.getDirectoryResolver()));
+  }
+
+  /** With {@code includesSeen}, the last revision that the catalog has seen counts too. */
+  private boolean mayHaveMatched(
+      Rule rule, int row, SourceHistory.Trace trace, boolean includesSeen) {
+    RuleEvaluator evaluator = getEvaluator(rule);
+    // No rule matches a file of a removed volume.
+    if (trace.hasNewRuleInput
+        || !trace.removals.isEmpty()
         || (rule.dependsOn(Dependency.PATHS) && !trace.ancestorMoves.isEmpty())) {
       return true;
     }
     Set<Id> evaluated = new HashSet<>();
-    for (int former = row;
-        former != NONE && changes.isUnseen(table.readWinner(former));
-        former = table.getPreviousRow(former)) {
+    for (int former = row; former != NONE; former = table.getPreviousRow(former)) {
+      boolean isSeen = !changes.isUnseen(table.readWinner(former));
       evaluated.add(table.getRevisionId(former));
-      if (!table.isDeleted(former) && evaluator.matchesFormerRow(former)) {
+      if ((includesSeen || !isSeen)
+          && !table.isDeleted(former)
+          && evaluator.matchesFormerRow(former)) {
         return true;
+      }
+      if (isSeen) {
+        break;
       }
     }
     // A compaction keeps no row of an earlier revision. It can match if its name differs.
     String name = Names.decodeName(trace.history.revisions().getLast().body().data());
+    Revision lastSeen = includesSeen ? trace.history.findAt(trace.ownChanges.start() - 1) : null;
     return trace.history.revisions().stream()
         .anyMatch(revision ->
-            changes.isUnseen(revision)
+            (changes.isUnseen(revision) || revision.equals(lastSeen))
                 && !evaluated.contains(revision.id())
                 && (table.isDeleted(row)
                     || rule.dependsOn(Dependency.PATHS)
@@ -332,6 +423,19 @@ final class SourceComparison {
       }
     }
     return false;
+  }
+
+  /** Returns when {@code node} and the folders above it in the source were edited, unseen. */
+  private Interval findFolderEdits(FolderTree.@Nullable Node node) {
+    Interval times = Interval.EMPTY;
+    for (FolderTree.Node each = node; each != null; each = each.parent) {
+      for (FolderRecord record : each.records) {
+        if (files.listingsById.containsKey(record.id())) {
+          times = times.join(changes.timesByFolder.getOrDefault(record.id(), Interval.EMPTY));
+        }
+      }
+    }
+    return times;
   }
 
   /** Nothing shows which entries a folder of the source had between two unseen definitions. */

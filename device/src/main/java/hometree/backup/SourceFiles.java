@@ -61,6 +61,9 @@ final class SourceFiles {
   /** The listings of the source's own directory or volumes, and of its virtual folders. */
   final Map<Id, Listing> listingsById = new HashMap<>();
 
+  /** Null if the source is not in the tree. */
+  final @Nullable Entry source;
+
   private final TreeView view;
   private final RecordTable table;
   private final List<Predicate<String>> fieldTests = new ArrayList<>();
@@ -71,7 +74,7 @@ final class SourceFiles {
    * @throws HometreeException if a rule of the source depends on the backup itself
    */
   SourceFiles(TreeView view, Entry source) {
-    this(view);
+    this(source, view);
     if (source.isDirectory()) {
       addListings(Objects.requireNonNull(source.path()), "");
     } else {
@@ -81,14 +84,15 @@ final class SourceFiles {
     }
   }
 
-  private SourceFiles(TreeView view) {
+  private SourceFiles(@Nullable Entry source, TreeView view) {
+    this.source = source;
     this.view = view;
     this.table = view.getSnapshot().getTable();
   }
 
   /** Collects the entries of the directory or volume {@code id}, which need not be in the tree. */
   static SourceFiles ofContainer(TreeView view, Id id) {
-    SourceFiles files = new SourceFiles(view);
+    SourceFiles files = new SourceFiles(null, view);
     Listing listing = new Listing("", null, new RoaringBitmap(), new RoaringBitmap());
     view.getSnapshot().forEachChild(files.table.findRecord(id), listing.topRows()::add);
     files.addListing(listing, _ -> false);

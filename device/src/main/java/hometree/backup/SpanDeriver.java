@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,23 @@ record SpanDeriver(
             millis -> guessPlacement(millis, guess));
     spans.replaceAll(Span::markUncertain);
     return replaceSpans(changes.start(), spans, endMillis);
+  }
+
+  /**
+   * Records that the file took its listed placement between {@code startMillis} and now. Until now
+   * it keeps the catalog's placement, as uncertain.
+   */
+  FileHistory recordBackdated(long startMillis) {
+    if (isCurrent()) {
+      return history;
+    }
+    long fromMillis = Math.max(startMillis, history.findLastChangeMillis(folder));
+    long endMillis = Math.max(fromMillis, now.wallMillis());
+    List<Span> spans =
+        createSpans(
+            new TreeSet<>(Set.of(fromMillis)), endMillis, _ -> findRecorded(Long.MAX_VALUE));
+    spans.replaceAll(Span::markUncertain);
+    return replaceSpans(fromMillis, spans, endMillis);
   }
 
   /** Records that the file took its listed placement at {@code millis}. */

@@ -224,6 +224,43 @@ class ExcludedDirectoryTest extends ScanTestBase {
   }
 
   @Test
+  void filesWithSharedHardLinksStayExcludedInANewDirectory() throws IOException {
+    List<String> names = List.of("a", "b", "c");
+    volume = attachFiles("Private/a", "Private/b", "Private/c").id();
+    for (String name : names) {
+      Files.createLink(disk.resolve(name), disk.resolve("Private").resolve(name));
+    }
+    excludeDirectory("Private");
+    writeFile("Private/diary", "secret");
+
+    laptop.close();
+    Files.createDirectory(disk.resolve("New"));
+    for (String name : List.of("a", "b", "c", "diary")) {
+      moveEntry("Private/" + name, "New/" + name);
+    }
+    Files.delete(disk.resolve("Private"));
+    laptop.start();
+    laptop.rescan();
+    assertThat(listPaths()).containsExactlyInAnyOrderElementsOf(names);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"unrelated, 2", "shared, 1"})
+  void volumeWithTheNameOfARemovedOneInheritsOnlyIfItResemblesIt(String name, int entryCount)
+      throws IOException {
+    volume = attachFiles("2020/a", "shared").id();
+    excludeDirectory("2020");
+    laptop.volumes.removeVolume("disk");
+    Path root = Files.createDirectories(disk.resolveSibling("other disk"));
+    Files.writeString(Files.createDirectory(root.resolve("2020")).resolve("b"), "other");
+    Files.writeString(root.resolve(name), "other");
+
+    volume = laptop.addVolume(root, "disk", false).id();
+    assertThat(Records.listChildRows(laptop.replica.getSnapshot(), volume).size())
+        .isEqualTo(entryCount);
+  }
+
+  @Test
   void damagedListStopsTheScan() throws IOException {
     volume = attachFiles("Private/a").id();
     excludeDirectory("Private");

@@ -123,6 +123,10 @@ class InPlaceWriteTest extends ScanTestBase {
     runCommand("chmod", "644", disk.resolve("read").toString());
     laptop.rescan();
     assertThat(findPermissions("read")).isEqualTo(0644);
+
+    runCommand("sh", "-c", "cd \"$0\" && mv b c && chmod 644 c", disk.toString());
+    laptop.rescan();
+    assertThat(findPermissions("c")).isEqualTo(0644);
   }
 
   /** It leaves the status and the notifications of a mapped write whose mtime is restored. */

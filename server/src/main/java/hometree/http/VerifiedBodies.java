@@ -48,9 +48,22 @@ public final class VerifiedBodies {
   private static final List<String> DIGEST_HEADERS =
       List.of("OC-Checksum", "Content-MD5", "Content-Digest", "Repr-Digest", "Digest");
 
-  /** Each of these leaves the bytes as they are, or is decoded by the server. */
+  /**
+   * Each of these leaves the bytes as they are, or is decoded by the server. Some clients state a
+   * character set.
+   */
   private static final Set<String> PLAIN_CODINGS =
-      Set.of("", "identity", "chunked", "binary", "8bit", "7bit");
+      Set.of(
+          "",
+          "identity",
+          "chunked",
+          "binary",
+          "8bit",
+          "7bit",
+          "utf-8",
+          "utf8",
+          "us-ascii",
+          "iso-8859-1");
 
   private record Digest(String algorithm, ByteBuffer value) {}
 

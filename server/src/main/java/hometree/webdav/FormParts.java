@@ -28,6 +28,11 @@ final class FormParts {
   private static final Pattern FIELD_TYPE =
       Pattern.compile("(?i)text/|multipart/form-data|application/(json|xml|x-www-form-urlencoded)");
 
+  /** The type of a token or a checksum that an app adds as bytes. Longer content is a file. */
+  private static final Pattern BINARY_TYPE = Pattern.compile("(?i)application/octet-stream");
+
+  private static final int MAX_BINARY_FIELD_BYTES = 512;
+
   private static final Pattern FILE_NAME = Pattern.compile("(?i);\\s*filename");
 
   private sealed interface Event {}
@@ -159,7 +164,7 @@ final class FormParts {
     return nested == null ? file : nested.openFile();
   }
 
-  /** Only a text field, or the empty part of a file input without a file, may be left out. */
+  /** Only a field, or the empty part of a file input without a file, may be left out. */
   private void startUnnamedPart(HttpFields headers) throws IOException {
     String type = Objects.requireNonNullElse(headers.get("Content-Type"), "text/plain");
     String boundary =
@@ -172,9 +177,12 @@ final class FormParts {
       return;
     }
     String disposition = String.valueOf(headers.get("Content-Disposition"));
-    boolean isField =
-        !isNested && FIELD_TYPE.matcher(type).lookingAt() && !FILE_NAME.matcher(disposition).find();
-    if (!isField && new PartContent().read() >= 0) {
+    boolean mayBeField = !isNested && !FILE_NAME.matcher(disposition).find();
+    if (mayBeField && FIELD_TYPE.matcher(type).lookingAt()) {
+      return;
+    }
+    int maxBytes = mayBeField && BINARY_TYPE.matcher(type).lookingAt() ? MAX_BINARY_FIELD_BYTES : 0;
+    if (new PartContent().readNBytes(maxBytes + 1).length > maxBytes) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST,
           "a part of type %s has content but no name; give it filename=\"NAME\"".formatted(type));

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -33,6 +34,7 @@ class RestoreHistoryTest extends BackupFixture {
   private static final int PHASE_COUNT = 6;
   private static final String INNER = DOCS + "/inner";
   private static final String ALBUM = "/Album";
+  private static final String TRIP = ALBUM + "/Trip";
   private static final String PHOTOS = "/Photos";
   private static final List<String> SOURCES = List.of(DOCS, INNER, ALBUM, PHOTOS);
 
@@ -54,6 +56,14 @@ class RestoreHistoryTest extends BackupFixture {
   /** Those of the files that were renamed before they had a digest. */
   private final Set<String> unconfirmedContents = new HashSet<>();
 
+  /** The files that are linked into {@link #TRIP}, or null while there is no such folder. */
+  private @Nullable Set<String> tripPaths;
+
+  /** The folders that were edited in this phase. */
+  private final Set<String> editedFolders = new HashSet<>();
+
+  private boolean editsSources;
+  private String photoExtension = "jpg";
   private Random random = new Random();
   private int nameCount;
 
@@ -68,6 +78,33 @@ class RestoreHistoryTest extends BackupFixture {
   @MethodSource("listSeeds")
   void everyPastTimeIsRestoredOrNamesWhatDiffers(long seed, boolean isCompacted)
       throws IOException {
+    runHistory(seed, isCompacted);
+    checkSnapshots(isCompacted);
+  }
+
+  /** A subfolder is also deleted, the rule is edited, and at last the volume is replaced. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void editsOfTheSourcesHideNoFile(long seed) throws IOException {
+    editsSources = true;
+    runHistory(seed, false);
+    operations.add("leave, and replace the volume");
+    laptop.node().setPaused(true);
+    for (int count = random.nextInt(1, 6); count > 0; count--) {
+      changeSource();
+      laptop.getClient().send("POST", "/v1/volumes/rescan", "").requireJson();
+      takeSnapshot(false);
+    }
+    laptop.getClient().send("DELETE", "/v1/volumes?volume=docs", "").requireJson();
+    Files.move(root.resolve("docs"), root.resolve("removed"));
+    writeFile("inner/new.txt", "on the new disk");
+    laptop.addVolume(root.resolve("docs"), "docs");
+    laptop.node().setPaused(false);
+    waitForBackups();
+    checkSnapshots(false);
+  }
+
+  private void runHistory(long seed, boolean isCompacted) throws IOException {
     random = new Random(seed);
     for (String path : List.of("inner/a/1.jpg", "inner/2.txt", "b/c/3.jpg", "b/4.txt", "5.jpg")) {
       writeFile(path, "first " + path);
@@ -84,12 +121,21 @@ class RestoreHistoryTest extends BackupFixture {
     for (int phase = 0; phase < PHASE_COUNT; phase++) {
       boolean isAway = phase % 2 == 1;
       operations.add(isAway ? "leave" : "stay");
+      editedFolders.clear();
+      if (editsSources && !isAway && tripPaths == null) {
+        laptop.getClient().sendJson("PUT", "/v1/folders?path=" + TRIP, "{}").requireJson();
+        tripPaths = new HashSet<>();
+      }
       if (isAway && isCompacted) {
         setStopped(true);
       }
       laptop.node().setPaused(isAway);
       for (int count = random.nextInt(1, isAway ? 16 : 5); count > 0; count--) {
-        changeSource();
+        if (editsSources && random.nextInt(5) < 2) {
+          editFolders();
+        } else {
+          changeSource();
+        }
         laptop.getClient().send("POST", "/v1/volumes/rescan", "").requireJson();
         if (isAway) {
           takeSnapshot(false);
@@ -111,7 +157,6 @@ class RestoreHistoryTest extends BackupFixture {
         waitForBackups();
       }
     }
-    checkSnapshots(isCompacted);
   }
 
   private void checkSnapshots(boolean isCompacted) {
@@ -172,6 +217,7 @@ class RestoreHistoryTest extends BackupFixture {
       if (!isCompacted
           && isCopied
           && !source.equals(PHOTOS)
+          && !path.startsWith("Trip/")
           && !unconfirmedContents.contains(content)) {
         assertThat(exact).as(description).containsEntry(path, content);
       } else if (!exact.containsKey(path) && !named.containsKey(path)) {
@@ -220,21 +266,46 @@ class RestoreHistoryTest extends BackupFixture {
     }
   }
 
+  /** Edits each folder once in a phase at most, because two unseen edits cause a warning. */
+  private void editFolders() throws IOException {
+    List<String> files = List.copyOf(readFiles(root.resolve("docs")).keySet());
+    int choice = random.nextInt(4);
+    if (choice == 0 && editedFolders.add(PHOTOS)) {
+      photoExtension = photoExtension.equals("jpg") ? "txt" : "jpg";
+      operations.add("set the rule ext:" + photoExtension);
+      String body = "{'rule':'ext:%s'}".formatted(photoExtension);
+      laptop.getClient().sendJson("PATCH", "/v1/folders?path=" + PHOTOS, body).requireJson();
+    } else if (tripPaths != null && choice == 1) {
+      operations.add("delete " + TRIP);
+      laptop.getClient().send("DELETE", "/v1/folders?path=" + TRIP, "").requireJson();
+      tripPaths = null;
+    } else if (tripPaths != null && !files.isEmpty()) {
+      String file = files.get(random.nextInt(files.size()));
+      setLinked(TRIP, tripPaths, file, !tripPaths.contains(file));
+    }
+  }
+
   private void editFile(String path) throws IOException {
     operations.add("write " + path + " as content " + nameCount);
     writeFile(path, "content " + nameCount + ".".repeat(nameCount));
   }
 
   private void moveEntry(String path, String newPath) throws IOException {
-    List<String> moved = linkedPaths.stream().filter(each -> isWithin(each, path)).toList();
     Path source = root.resolve("docs").resolve(path);
     if (Files.isRegularFile(source) && !copiedContents.contains(Files.readString(source))) {
       unconfirmedContents.add(Files.readString(source));
     }
     operations.add("move " + path + " to " + newPath);
     Files.move(source, root.resolve("docs").resolve(newPath));
-    moved.forEach(linkedPaths::remove);
-    moved.forEach(each -> linkedPaths.add(newPath + each.substring(path.length())));
+    for (Set<String> links : listLinkSets()) {
+      List<String> moved = links.stream().filter(each -> isWithin(each, path)).toList();
+      moved.forEach(links::remove);
+      moved.forEach(each -> links.add(newPath + each.substring(path.length())));
+    }
+  }
+
+  private List<Set<String>> listLinkSets() {
+    return tripPaths == null ? List.of(linkedPaths) : List.of(linkedPaths, tripPaths);
   }
 
   private void deleteEntry(String path) throws IOException {
@@ -244,11 +315,15 @@ class RestoreHistoryTest extends BackupFixture {
         Files.delete(each);
       }
     }
-    linkedPaths.removeIf(each -> isWithin(each, path));
+    listLinkSets().forEach(links -> links.removeIf(each -> isWithin(each, path)));
   }
 
   private void setLinked(String path, boolean isLinked) {
-    operations.add((isLinked ? "link " : "unlink ") + path);
+    setLinked(ALBUM, linkedPaths, path, isLinked);
+  }
+
+  private void setLinked(String folder, Set<String> links, String path, boolean isLinked) {
+    operations.add((isLinked ? "link " : "unlink ") + path + " in " + folder);
     TestClient client = laptop.getClient();
     String id =
         client
@@ -260,9 +335,9 @@ class RestoreHistoryTest extends BackupFixture {
         .sendJson(
             "POST",
             isLinked ? "/v1/folders/link" : "/v1/folders/unlink",
-            "{'folder':'%s','ids':['%s']}".formatted(ALBUM, id))
+            "{'folder':'%s','ids':['%s']}".formatted(folder, id))
         .requireJson();
-    var _ = isLinked ? linkedPaths.add(path) : linkedPaths.remove(path);
+    var _ = isLinked ? links.add(path) : links.remove(path);
   }
 
   private static boolean isWithin(String path, String ancestor) {
@@ -301,13 +376,16 @@ class RestoreHistoryTest extends BackupFixture {
           if (isWithin(path, "inner")) {
             pathsBySource.put(INNER, path.substring("inner/".length()));
           }
-          if (path.endsWith(".jpg")) {
+          if (path.endsWith(photoExtension)) {
             pathsBySource.put(PHOTOS, path.substring(path.lastIndexOf('/') + 1));
           }
           Map<String, String> album = filesBySource.computeIfAbsent(ALBUM, _ -> new TreeMap<>());
           linkedPaths.stream()
               .filter(link -> isWithin(path, link))
               .forEach(link -> album.put(path.substring(link.lastIndexOf('/') + 1), content));
+          if (tripPaths != null && tripPaths.contains(path)) {
+            album.put("Trip/" + path.substring(path.lastIndexOf('/') + 1), content);
+          }
           pathsBySource.forEach((source, each) ->
               filesBySource.computeIfAbsent(source, _ -> new TreeMap<>()).put(each, content));
         });

@@ -183,6 +183,42 @@ class RestoreTest extends BackupFixture {
   }
 
   @Test
+  void unlinkOfADirectoryThatMovedBetweenVolumesIsNotDatedAtALaterEdit() throws IOException {
+    writeFile("trip/diary.txt", "diary");
+    writeFile("trip/map.txt", "the map");
+    laptop.addVolume(Files.createDirectory(root.resolve("archive")), "archive");
+    TestClient client = laptop.getClient();
+    client.sendJson("PUT", "/v1/folders?path=/Album", "{}").requireJson();
+    editAlbum("link", DOCS + "/trip");
+    Files.move(root.resolve("docs/trip"), root.resolve("archive/trip"));
+    scanDisk();
+    waitUntil(
+        "the album lists the moved directory",
+        () -> client.get("/v1/stat?path=/Album/trip").getText().contains("/archive/trip"));
+    addBackup("/Album");
+    laptop.node().setPaused(true);
+    Instant beforeUnlink = scanDisk();
+    editAlbum("unlink", "/Album/trip");
+    Instant afterUnlink = scanDisk();
+    Files.move(root.resolve("archive/trip"), root.resolve("archive/Italy"));
+    scanDisk();
+    laptop.node().setPaused(false);
+    waitForCopies();
+
+    assertThat(restoreFiles(nas, "/Album", beforeUnlink))
+        .isEqualTo(Map.of("trip/diary.txt", "diary", "trip/map.txt", "the map"));
+    assertThat(restoreFiles(nas, "/Album", afterUnlink)).isEmpty();
+  }
+
+  private void editAlbum(String action, String path) {
+    TestClient client = laptop.getClient();
+    String id = client.get("/v1/stat?path=" + path).requireJson().path("id").asText();
+    client
+        .sendJson("POST", "/v1/folders/" + action, "{'folder':'/Album','ids':['%s']}".formatted(id))
+        .requireJson();
+  }
+
+  @Test
   void removedVolumeIsRestoredAsItWasLast() throws IOException {
     writeFile("letter.txt", "letter");
     addBackup(DOCS);

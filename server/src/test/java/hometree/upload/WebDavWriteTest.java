@@ -320,6 +320,30 @@ class WebDavWriteTest extends UploadFixture {
   }
 
   @Test
+  void formSkipsAShortBinaryFieldButNoUnnamedFile() {
+    String field = "x=y\r\nContent-Type: application/octet-stream";
+    assertThat(postForm(client, formatPart(field, "x".repeat(513)), formatPart("filename=a", "y")))
+        .isEqualTo(400);
+    assertThat(postForm(client, formatPart(field, "token"))).isEqualTo(400);
+    assertNothingStored();
+
+    assertThat(postForm(client, formatPart(field, "token"), formatPart("filename=a", "y")))
+        .isEqualTo(200);
+    assertThat(listNames(directory)).containsExactly("a");
+  }
+
+  @Test
+  void characterSetAsCodingAndDocumentAboutAKeyAreAccepted() {
+    TestClient sender = client.withHeader("Content-Encoding", "UTF-8");
+    assertThat(sender.send("PUT", getUrl("api-tokens-explained.pdf"), "x").getStatus())
+        .isEqualTo(201);
+    assertThat(disk.resolve("api-tokens-explained.pdf")).hasContent("x");
+    for (String name : List.of("api-tokens.txt", "id_rsa.bak", "recovery-codes.pdf")) {
+      client.send("PUT", getUrl(name), "x").assertProblem(400, "invalid_path");
+    }
+  }
+
+  @Test
   void formSkipsATextFieldThatHasTheFormsTypeWithoutABoundary() {
     String field = formatPart("x=y\r\nContent-Type: multipart/form-data; charset=utf-8", "text");
     assertThat(postForm(client, field, formatPart("filename=a", "first"), field)).isEqualTo(200);

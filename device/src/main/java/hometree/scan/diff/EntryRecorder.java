@@ -285,12 +285,17 @@ public final class EntryRecorder {
 
   /**
    * A rename explains a new ctime, and so hides a {@code chmod}. That matters if a backup may hold
-   * the file, which then has a digest, and if it is now private or executable.
+   * the file, which then has a digest, and if it is now private or executable, or was recorded so.
    */
   private boolean mayHaveRestrictedCopy(Id id, FileStatus status) {
     return status.permissions() != FileStatus.UNKNOWN_PERMISSIONS
-        && (status.permissions() & READ_AND_EXECUTE_BITS) != READ_BITS
-        && context.getSnapshot().findWinner(new RecordKey(id, Fields.SHA256)) != null;
+        && (((status.permissions() & READ_AND_EXECUTE_BITS) != READ_BITS && hasDigest(id))
+            || context.getSnapshot().findWinner(RecordedPermissions.createKey(id)) != null);
+  }
+
+  private boolean hasDigest(Id id) {
+    return Stream.of(Fields.FINGERPRINT, Fields.SHA256)
+        .anyMatch(field -> context.getSnapshot().findWinner(new RecordKey(id, field)) != null);
   }
 
   /** Returns whether another inode has taken the name in a directory that is still the same. */
@@ -305,10 +310,7 @@ public final class EntryRecorder {
 
   /** A tag editor may keep the size and mtime, so the new inode must be compared again. */
   private boolean isComparedFileReplaced(DiskEntry entry, Id id, @Nullable Baseline baseline) {
-    return baseline != null
-        && baseline.identity() != entry.status().identity()
-        && Stream.of(Fields.FINGERPRINT, Fields.SHA256)
-            .anyMatch(field -> context.getSnapshot().findWinner(new RecordKey(id, field)) != null);
+    return baseline != null && baseline.identity() != entry.status().identity() && hasDigest(id);
   }
 
   private static boolean hasNewBytes(

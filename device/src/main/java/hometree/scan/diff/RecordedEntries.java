@@ -35,9 +35,17 @@ record RecordedEntries(ScanContext context) implements SharedEntries {
   }
 
   @Override
-  public boolean listsInode(VolumePath path) {
+  public boolean listsFile(VolumePath path) {
     FileStatus status = context.fileSystem().tryReadStatus(path);
-    return status != null && streamRecords(context.getSnapshot(), status).findAny().isPresent();
+    return status != null
+        && streamRecords(context.getSnapshot(), status)
+            .map(context::findPath)
+            .anyMatch(recorded -> path.equals(recorded) || !hasInode(recorded, status));
+  }
+
+  private boolean hasInode(@Nullable VolumePath path, FileStatus expected) {
+    FileStatus status = path == null ? null : context.fileSystem().tryReadStatus(path);
+    return status != null && status.identity() == expected.identity();
   }
 
   /** Returns the live records of an inode. A number that may have been reused has none. */

@@ -8,6 +8,7 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.record.Records;
 import hometree.tree.identity.Edges;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class IdentityMatcher {
   private final AttachedDisks disks;
   private final DeletionArrivals arrivals;
   private final PathRefusals refusals;
+  private final HiddenDeletions hiddenDeletions = new HiddenDeletions();
   private final LongSupplier wallClockMillis;
   private final AtomicBoolean isFullRoundRequested = new AtomicBoolean();
   private final List<Consumer<Transaction>> edits = new ArrayList<>();
@@ -115,6 +117,15 @@ public final class IdentityMatcher {
       VolumePath directory,
       FileName name,
       FileStatus status) {
+    Source hidden =
+        hiddenDeletions.findSource(
+            replica::getSnapshot,
+            this::createContext,
+            wallClockMillis.getAsLong(),
+            new Records.Location(volume, directory.resolve(name)));
+    if (hidden != null && hidden.type() == status.type()) {
+      return hidden.id();
+    }
     ChangeTracker current = tracker;
     if (current == null || !current.hasSources()) {
       return null;

@@ -152,7 +152,7 @@ record DirectoryFingerprint(
         && (status.hasUniqueIdentity() || (generation != 0 && status.generation() != 0))) {
       return Match.SAME;
     }
-    if (hasFiles(fileSystem, candidate, sample.size() / 2 + 1)) {
+    if (hasMostSampledFiles(fileSystem, candidate)) {
       return hasUniqueIdentity ? Match.POSSIBLE : Match.SAME;
     }
     // An inode number alone may have been reused, so one sampled file must confirm it.
@@ -168,6 +168,10 @@ record DirectoryFingerprint(
     return status != null
         && compareDirectory(fileSystem, path, status) != Match.DIFFERENT
         && StoredPaths.hasStoredSpelling(fileSystem, path.getParent());
+  }
+
+  boolean hasMostSampledFiles(VolumeFileSystem fileSystem, VolumePath directory) {
+    return hasFiles(fileSystem, directory, sample.size() / 2 + 1);
   }
 
   /** Tests the paths that the sampled files would have below {@code directory}. */

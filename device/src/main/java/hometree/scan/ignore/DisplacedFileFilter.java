@@ -69,6 +69,6 @@ public final class DisplacedFileFilter implements Predicate<VolumePath> {
 
   private static boolean isListed(Level directory, FileName name, boolean isDirectory) {
     return directory.scope.findReason(name, isDirectory, /* mayBeMountPoint= */ false) == null
-        && !directory.newScope.isIgnoredByContent(name, isDirectory);
+        && !directory.newScope.isIgnoredByContent(name, isDirectory, directory.scope);
   }
 }

@@ -12,14 +12,20 @@ import hometree.scan.ignore.DirectoryFingerprint.Match;
 import hometree.scan.ignore.ExclusionList.Content;
 import hometree.scan.ignore.ExclusionList.Target;
 import hometree.scan.ignore.LocalExclusions.OtherList;
+import hometree.scan.record.Records;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Finds the directories of a volume that the household has excluded from another volume. */
 record EarlierVolumes(
     ReplicaSnapshot snapshot, Id volume, VolumeFileSystem fileSystem, LocalExclusions local) {
+  private static final FileName LOST_AND_FOUND = FileName.of("lost+found");
 
   /** A volume that {@code isNew} may be the disk of an earlier one, at any other mount point. */
   List<InheritedList> listInheritedLists(boolean isNew) {
@@ -55,7 +61,7 @@ record EarlierVolumes(
   }
 
   private InheritedList relocateContent(Id other, Content content, List<FileName> otherRoot) {
-    if (replacesVolume(other)) {
+    if (replacesVolume(other) && !isUnrelatedRoot(other, content)) {
       return new InheritedList(content.revision(), content.targets());
     }
     List<Target> targets = new ArrayList<>();
@@ -83,6 +89,30 @@ record EarlierVolumes(
         && household.retiredVolumes().contains(other)
         && earlier.name().equals(current.name())
         && (earlier.host().equals(current.host()) || (earlier.portable() && current.portable()));
+  }
+
+  /**
+   * Returns whether this volume's root has entries of its own, and none that {@code other} listed
+   * in its root.
+   */
+  private boolean isUnrelatedRoot(Id other, Content content) {
+    Set<FileName> names = new HashSet<>();
+    try {
+      fileSystem.listDirectory(VolumePath.ROOT, (name, _) -> names.add(name));
+    } catch (IOException _) {
+      return false;
+    }
+    names.removeIf(name -> name.toString().startsWith(".") || name.equals(LOST_AND_FOUND));
+    for (Target target : content.targets()) {
+      names.remove(target.directory().path().getNames().getFirst());
+      names.remove(target.fingerprint().path().getNames().getFirst());
+    }
+    IntList rows = Records.listChildRows(snapshot, other);
+    return !names.isEmpty()
+        && !rows.isEmpty()
+        && rows.intStream()
+            .mapToObj(row -> new FileName(snapshot.getTable().readWinner(row).body().data()))
+            .noneMatch(names::contains);
   }
 
   /** Returns whether the directory itself is at its path, and not merely a copy of it. */

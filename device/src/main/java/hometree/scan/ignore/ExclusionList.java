@@ -18,7 +18,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -220,11 +223,18 @@ public final class ExclusionList {
     private final SharedEntries shared;
     private final List<Target> targets;
     private final List<Target> movedTargets;
+    private final Map<Target, Long> mountsByTarget = new LinkedHashMap<>();
 
     private Matcher(SharedEntries shared, List<Target> targets, List<Target> movedTargets) {
       this.shared = shared;
       this.targets = targets;
       this.movedTargets = movedTargets;
+      for (Target target : targets) {
+        FileStatus status = fileSystem.tryReadStatus(target.fingerprint.path());
+        if (status != null) {
+          mountsByTarget.put(target, status.mountId());
+        }
+      }
     }
 
     /** Returns the matcher below a directory, which may have been the root of an earlier volume. */
@@ -283,25 +293,26 @@ public final class ExclusionList {
      */
     private boolean isShared(Target target, VolumePath path, FileStatus status) {
       return shared.listsDirectory(path, status)
-          || target.fingerprint.matchesMostSampledPaths(path, shared::listsInode);
+          || target.fingerprint.matchesMostSampledPaths(path, shared::listsFile);
     }
 
     /** Returns whether the new directory {@code path} may be where a target is being moved to. */
-    boolean mayReceiveTarget(VolumePath path, PendingRelaxations relaxations) {
-      for (Target target : targets) {
-        VolumePath source = target.fingerprint.path();
-        FileStatus status =
-            source.getName().equals(path.getName()) ? fileSystem.tryReadStatus(path) : null;
-        FileStatus original = status == null ? null : fileSystem.tryReadStatus(source);
-        if (status != null
-            && original != null
-            && status.mountId() != original.mountId()
-            && !shared.hasRecord(path, status)
-            && relaxations.mayBeMoving(source, path, status)) {
-          return true;
-        }
+    boolean mayReceiveTarget(VolumePath path, PendingRelaxations relaxations, boolean isManaged) {
+      FileStatus status = mountsByTarget.isEmpty() ? null : fileSystem.tryReadStatus(path);
+      if (status == null
+          || mountsByTarget.values().stream().allMatch(mount -> mount == status.mountId())
+          || shared.hasRecord(path, status)) {
+        return false;
       }
-      return false;
+      Map<VolumePath, Map<FileName, FileStatus>> listings = new HashMap<>();
+      return mountsByTarget.entrySet().stream()
+          .filter(entry -> entry.getValue() != status.mountId())
+          .map(entry -> new PossibleCopy(fileSystem, entry.getKey().fingerprint, path, status))
+          .filter(copy -> fileSystem.tryReadStatus(copy.source().path()) != null)
+          // An upload follows the creation of its directory at once.
+          .anyMatch(copy ->
+              relaxations.mayBeMoving(
+                  copy, copy.compareContent(listings), /* delaysEmpty= */ !isManaged));
     }
 
     /** The directory may have moved since this matcher was created, or have a second path. */

@@ -47,13 +47,13 @@ public final class IgnoreRules {
   final ExclusionList exclusions;
   final SharedEntries sharedEntries;
   final PendingRelaxations relaxations;
+  final BooleanSupplier isManaged;
 
   private final Supplier<List<List<String>>> listKnownRoots;
   private final VolumeFileSystem fileSystem;
   private final ScanReport report;
   private final IntSupplier ignoreFileVersion;
   private final @Nullable VolumePath stateDirectory;
-  private final BooleanSupplier isManaged;
   private final Map<VolumePath, ParsedFile> parsedFiles = new ConcurrentHashMap<>();
   private volatile List<String> rootPatterns = List.of();
   private volatile boolean isRootInHometreeMount;

@@ -113,17 +113,29 @@ public final class IgnoreScope {
     };
   }
 
-  /** Returns whether an entry is left out by what its own and the higher directories contain. */
-  boolean isIgnoredByContent(FileName name, boolean isDirectory) {
-    return isStateDirectory
-        || IgnoreRules.isMarkerDirectory(name)
-        || traits.holdsApiAddress(name)
-        || matchIgnoreFiles(name, isDirectory) == Verdict.IGNORED;
+  /**
+   * Returns whether an entry that has moved here from {@code former} is left out by what its own
+   * and the higher directories contain.
+   */
+  boolean isIgnoredByContent(FileName name, boolean isDirectory, IgnoreScope former) {
+    if (isStateDirectory || IgnoreRules.isMarkerDirectory(name) || traits.holdsApiAddress(name)) {
+      return true;
+    }
+    Verdict verdict = matchIgnoreFiles(name, isDirectory);
+    return verdict == Verdict.IGNORED
+        || (verdict == Verdict.UNMATCHED
+            && former.matchIgnoreFiles(name, isDirectory) != Verdict.INCLUDED
+            && (contentReason != null
+                || (rules.options.ignoresClass(APPLICATION_STATE)
+                    && DefaultPatterns.HOME_ENTRIES.ignoresPath(
+                        former.resolveNames(name), isDirectory)
+                    && isHome())));
   }
 
   private boolean isExcluded(VolumePath directory) {
     return exclusions.isExcluded(directory)
-        || exclusions.mayReceiveTarget(directory, rules.relaxations);
+        || exclusions.mayReceiveTarget(
+            directory, rules.relaxations, rules.isManaged.getAsBoolean());
   }
 
   /** Returns whether the directory has the trait {@code kind}, or has just lost it. */

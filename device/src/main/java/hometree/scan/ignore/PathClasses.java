@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,12 @@ public final class PathClasses {
       DefaultPatterns.listEnabled(new IgnoreOptions(true, false));
   private static final List<DefaultPatterns> CLUTTER =
       DefaultPatterns.listEnabled(new IgnoreOptions(false, true));
+
+  /** Key files match by their beginning, which a document or a picture can have too. */
+  private static final Pattern DOCUMENT_ABOUT_KEY =
+      Pattern.compile(
+          "(id_|api-token|device\\.key).*"
+              + "\\.(pdf|epub|html?|docx?|od[pst]|pptx?|keynote|jpe?g|png|gif|heic|webp|mp[34]|mov)");
 
   private PathClasses() {}
 
@@ -45,6 +52,7 @@ public final class PathClasses {
       names.add(Names.foldText(name.toString()));
       boolean isPrefixDirectory = isDirectory || !prefix.equals(path);
       if (matchesAny(CREDENTIALS, names, isPrefixDirectory)
+          && (isPrefixDirectory || !DOCUMENT_ABOUT_KEY.matcher(names.getLast()).matches())
           && parseExceptions(listRules.get()).findLastMatch(names, isPrefixDirectory) == null) {
         return prefix;
       }

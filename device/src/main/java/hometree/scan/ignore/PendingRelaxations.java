@@ -3,6 +3,7 @@ package hometree.scan.ignore;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.PossibleCopy.Content;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,15 @@ import org.jspecify.annotations.Nullable;
 public final class PendingRelaxations {
   /** Separates two counts of a directory. */
   private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A partial copy that has not grown for this long is no stalled move. */
+  private static final long MAX_STALL_NANOS = Duration.ofMinutes(10).toNanos();
+
+  /** A move that has stalled may do so again before its deletion, for this many times as long. */
+  private static final int STALL_FACTOR = 4;
+
+  /** From this many observations, as in a first scan, no further empty directory is delayed. */
+  private static final int MAX_OBSERVATIONS_FOR_EMPTY = 64;
 
   /** Beyond this, the restrictions that were seen longest ago end without a delay. */
   private static final int MAX_RETAINED_BYTES = 4 << 20;
@@ -53,8 +63,9 @@ public final class PendingRelaxations {
     this.fileSystem = fileSystem;
   }
 
+  /** Returns whether no directory will settle soon. A stalled copy holds up no scan. */
   public boolean isEmpty() {
-    return observations.isEmpty();
+    return observations.values().stream().allMatch(observation -> observation.isStalled);
   }
 
   /**
@@ -97,26 +108,46 @@ public final class PendingRelaxations {
       replaceRetained(key, null);
       return null;
     }
-    observations.computeIfAbsent(key, _ -> new Observation(directory, null));
+    observations.computeIfAbsent(key, _ -> new Observation(directory, null, false));
     return type.cast(previous.value);
   }
 
   /**
-   * Returns whether {@code mv} may still be moving {@code source} to the directory {@code copy}.
+   * Returns whether {@code mv} may still be moving a directory to {@code copy}.
+   *
+   * @param delaysEmpty whether that may be so for a directory of another name that has no file yet
    */
-  boolean mayBeMoving(VolumePath source, VolumePath copy, FileStatus copyStatus) {
-    Key key = new Key(copy, Kind.SETTLED_COPY);
+  boolean mayBeMoving(PossibleCopy copy, Content content, boolean delaysEmpty) {
+    Key key = new Key(copy.path(), Kind.SETTLED_COPY);
     Retained settled = findRetained(key);
-    if (settled != null && settled.identity == copyStatus.identity()) {
+    boolean isSettled = settled != null && settled.identity == copy.status().identity();
+    if (settled != null && isSettled && settled.value.equals(true)) {
       return false;
     }
-    observations.computeIfAbsent(key, _ -> new Observation(source, copy));
-    return true;
+    Observation current = observations.get(key);
+    if (current != null && current.hasCopiedFiles) {
+      return true;
+    }
+    if (content == Content.COPIED) {
+      observations.put(key, new Observation(copy.source().path(), copy, true));
+      return true;
+    }
+    // What has settled without a copied file may still be the copy of another source.
+    if (!isSettled
+        && (copy.hasNameOfSource()
+            || (content == Content.EMPTY
+                && delaysEmpty
+                && observations.size() < MAX_OBSERVATIONS_FOR_EMPTY))) {
+      observations.putIfAbsent(key, new Observation(copy.source().path(), copy, false));
+    }
+    return observations.containsKey(key);
   }
 
   private void settleDirectory(Key key, Observation observation) {
-    FileStatus copy = observation.copy == null ? null : fileSystem.tryReadStatus(observation.copy);
-    replaceRetained(key, copy == null ? null : new Retained(copy.identity(), true));
+    FileStatus copy =
+        observation.copy == null ? null : fileSystem.tryReadStatus(observation.copy.path());
+    replaceRetained(
+        key, copy == null ? null : new Retained(copy.identity(), observation.hasCopiedFiles));
     observations.remove(key);
   }
 
@@ -139,39 +170,70 @@ public final class PendingRelaxations {
   /** Repeated counts of a directory that may be shrinking, and of its possible copy. */
   private final class Observation {
     private final VolumePath source;
-    private final @Nullable VolumePath copy;
+    private final @Nullable PossibleCopy copy;
     private List<SubtreeSize> previous = List.of();
     private List<SubtreeSize> running = List.of();
     private long previousEndNanos;
+    private long changeNanos;
+    private long longestStallNanos;
+    private volatile boolean hasCopiedFiles;
+    private volatile boolean isStalled;
 
-    Observation(VolumePath source, @Nullable VolumePath copy) {
+    Observation(VolumePath source, @Nullable PossibleCopy copy, boolean hasCopiedFiles) {
       this.source = source;
       this.copy = copy;
+      this.hasCopiedFiles = hasCopiedFiles;
     }
 
+    /** The pauses between the counts of a stalled copy double. */
     boolean isDue(long nowNanos) {
-      return previous.isEmpty() || nowNanos - previousEndNanos >= QUIET_NANOS;
+      return previous.isEmpty()
+          || nowNanos - previousEndNanos
+              >= Math.clamp(previousEndNanos - changeNanos, QUIET_NANOS, MAX_STALL_NANOS / 8);
     }
 
-    /** Returns whether two successive counts have shown neither a deletion nor a copying. */
+    /**
+     * Returns whether the counts have shown neither a deletion nor a copying, running or stalled.
+     */
     boolean advanceCounts(long nowNanos) {
       if (running.isEmpty()) {
+        if (copy != null && !hasCopiedFiles) {
+          Content content = copy.compareContent();
+          if (content == Content.UNRELATED && !copy.hasNameOfSource()) {
+            return true;
+          }
+          hasCopiedFiles = content == Content.COPIED;
+        }
         running =
-            (copy == null ? List.of(source) : List.of(source, copy))
+            (copy == null ? List.of(source) : List.of(source, copy.path()))
                 .stream().map(path -> new SubtreeSize(fileSystem, path)).toList();
       }
-      if (!running.stream().allMatch(SubtreeSize::advanceCount)) {
+      SubtreeSize sourceSize = running.getFirst();
+      SubtreeSize copySize = running.getLast();
+      // The source of an empty copy need not be counted.
+      if (!copySize.advanceCount() || !(copySize.isEmpty() || sourceSize.advanceCount())) {
         return false;
       }
-      boolean isSettled =
+      boolean isQuiet =
           !previous.isEmpty()
-              && !running.getFirst().hasShrunkSince(previous.getFirst())
-              && (copy == null
-                  || !running.getLast().isApproaching(previous.getLast(), running.getFirst()));
+              && !sourceSize.hasShrunkSince(previous.getFirst())
+              && (copy == null || !copySize.isApproaching(previous.getLast(), sourceSize));
+      changeNanos = isQuiet ? changeNanos : nowNanos;
+      long quietNanos = nowNanos - changeNanos;
+      boolean isPartial = copySize.isSmallerThan(sourceSize);
+      isStalled =
+          isQuiet
+              && copy != null
+              && quietNanos < MAX_STALL_NANOS
+              && (isPartial || quietNanos < STALL_FACTOR * longestStallNanos)
+              && copy.compareContent() == Content.COPIED;
+      if (isStalled && isPartial) {
+        longestStallNanos = Math.max(longestStallNanos, quietNanos);
+      }
       previous = running;
       running = List.of();
       previousEndNanos = nowNanos;
-      return isSettled;
+      return isQuiet && !isStalled;
     }
   }
 }

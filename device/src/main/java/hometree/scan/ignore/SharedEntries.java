@@ -14,8 +14,11 @@ public interface SharedEntries {
    */
   boolean listsDirectory(VolumePath path, FileStatus status);
 
-  /** Returns whether the tree lists, at any path, the inode that is now at {@code path}. */
-  boolean listsInode(VolumePath path);
+  /**
+   * Returns whether the tree lists the file at {@code path}, there or at the path that it had
+   * before a move. Another hard link of it does not count.
+   */
+  boolean listsFile(VolumePath path);
 
   /** Returns whether the tree has a directory at {@code path}, or with the same inode. */
   boolean hasRecord(VolumePath path, FileStatus status);

@@ -52,6 +52,16 @@ final class SubtreeSize {
     return unlisted.isEmpty();
   }
 
+  boolean isEmpty() {
+    return entryCount == 0;
+  }
+
+  boolean isSmallerThan(SubtreeSize other) {
+    return entryCount <= other.entryCount
+        && byteCount <= other.byteCount
+        && (entryCount < other.entryCount || byteCount < other.byteCount);
+  }
+
   boolean hasShrunkSince(SubtreeSize earlier) {
     return entryCount < earlier.entryCount || hasLostDirectory;
   }
