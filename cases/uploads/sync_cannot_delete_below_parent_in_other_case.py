@@ -10,8 +10,6 @@ Cause (confirmed): WebDavWriteEndpoints requires the listed case for every name 
 answers under any case, and HostedVolume.adoptSpelling renames parents that other clients use.
 """
 
-# Expected failure: expected the sync to leave only Photos/ana/kept.jpg
-
 from network_support import IS_CONTROL, run_case
 from phone_support import write_files
 from uploads_support import list_disk_files, require_webdav, run_rclone, start_nas

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [sync-after-case-rename-deleted-files.md](sync-after-case-rename-deleted-files.md): a `DELETE` needs the listed case of every parent, and a `PUT` renames parents, while `PROPFIND` answers under any case.
 
-**Fix.** Open. The request alone does not differ from the `DELETE` of a former spelling, which must fail. Spelling the destination as it is listed avoids the failure.
+**Fix.** The request alone does not differ from the `DELETE` of a former spelling, which must fail. So the host's `FormerSpellings` remembers what was written under another spelling since it renamed the parent, and refuses only that. After its restart, or 16,384 such writes, it refuses each former spelling as before. Comparing revisions was rejected, because an equal upload writes none. So was remembering listings, because rclone lists a subdirectory after its parent's rename.
 
-**Test.** `cases/uploads/sync_cannot_delete_below_parent_in_other_case.py`, an expected failure.
+**Test.** `cases/uploads/sync_cannot_delete_below_parent_in_other_case.py`; `WebDavWriteTest.parentInAnotherCaseDeletesOnlyWhatWasNotUploadedUnderTheListedOne`.

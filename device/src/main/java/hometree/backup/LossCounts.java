@@ -58,6 +58,10 @@ final class LossCounts {
       return;
     }
     SortedSet<Long> lossHours = findLossHours(spans, digests);
+    // A file whose deletion was accepted is no longer the backup's either.
+    if (lossHours.isEmpty() && spans.stream().noneMatch(Span::isOpen)) {
+      return;
+    }
     long fromMillis = spans.getFirst().fromMillis();
     long firstHour = fromMillis <= startMillis ? Long.MIN_VALUE : toHour(fromMillis);
     long lastHour =

@@ -21,6 +21,7 @@ final class HostedVolume {
   private record Request(Uploader uploader, Requester requester) {}
 
   private final HostContext host;
+  private final FormerSpellings formerSpellings = new FormerSpellings();
 
   /** Held from a change of names until it is recorded, so that the records show every upload. */
   private final Lock lock = new ReentrantLock(/* fair= */ true);
@@ -72,7 +73,14 @@ final class HostedVolume {
           transferEntry(request, copy.source(), copy.path(), editor -> editor.copyEntry(copy));
       case Operation.Delete deletion -> {
         UploadPaths.requireWritable(uploader, deletion.path());
-        yield editInOrder(request, deletion.path(), editor -> editor.deleteEntry(deletion));
+        yield editInOrder(
+            request,
+            deletion.path(),
+            editor -> {
+              formerSpellings.requireDeletable(
+                  host.readRecords(), deletion.path(), deletion.requestedPath());
+              return editor.deleteEntry(deletion);
+            });
       }
       case Operation.ListVersions query ->
           new Reply(
@@ -191,6 +199,7 @@ final class HostedVolume {
    */
   private Reply adoptSpelling(Request request, Reply reply, VolumePath requested) {
     VolumePath stored = reply.outcomes().getFirst().path();
+    formerSpellings.recordWrite(stored, requested);
     List<Id> revisions = new ArrayList<>(reply.revisions());
     VolumePath parent = VolumePath.ROOT;
     for (int index = 0; index < requested.getNames().size(); index++) {

@@ -63,8 +63,16 @@ public sealed interface Operation {
       VolumePath source, VolumePath path, boolean replaces, boolean isRecursive, Id requiredVersion)
       implements Operation {}
 
-  /** Makes the file or directory {@code path} a version. */
-  record Delete(VolumePath path, Id requiredVersion) implements Operation {}
+  /**
+   * Makes the file or directory {@code path} a version. {@code requestedPath} is the same path in
+   * the client's letter case.
+   */
+  record Delete(VolumePath path, VolumePath requestedPath, Id requiredVersion)
+      implements Operation {
+    public Delete(VolumePath path, Id requiredVersion) {
+      this(path, path, requiredVersion);
+    }
+  }
 
   /** Lists the versions of the files at or below {@code path}, newest first. */
   record ListVersions(VolumePath path, int offset, int limit) implements Operation {

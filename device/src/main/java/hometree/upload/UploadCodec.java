@@ -58,7 +58,9 @@ final class UploadCodec {
                   .writeBoolean(copy.isRecursive())
                   .writeId(copy.requiredVersion());
           case Operation.Delete deletion ->
-              writePath(writeType(writer, Type.DELETE), deletion.path())
+              writePath(
+                      writePath(writeType(writer, Type.DELETE), deletion.path()),
+                      deletion.requestedPath())
                   .writeId(deletion.requiredVersion());
           case Operation.ListVersions query ->
               writePath(writeType(writer, Type.LIST_VERSIONS), query.path())
@@ -100,7 +102,7 @@ final class UploadCodec {
                   reader.readBoolean(),
                   reader.readBoolean(),
                   reader.readId());
-          case DELETE -> new Operation.Delete(readPath(reader), reader.readId());
+          case DELETE -> new Operation.Delete(readPath(reader), readPath(reader), reader.readId());
           case LIST_VERSIONS ->
               new Operation.ListVersions(
                   readPath(reader),

@@ -125,6 +125,15 @@ class RetentionTest {
   }
 
   @Test
+  void acceptedDeletionDoesNotDiluteALoss() {
+    FileHistory deleted = original.closeSpan("", toMillis(TODAY), start);
+    retention.acceptLosses();
+    Retention.Time later = new Retention.Time(toMillis(TODAY), retention.getRunningMillis());
+    FileHistory lost = original.closeSpan("", toMillis(TODAY), later);
+    assertThat(countUnusualLosses(Map.of(original, 80, lost, 20, deleted, 1000))).isEqualTo(20);
+  }
+
+  @Test
   void suspensionOfFormat1Stays() {
     ByteWriter writer = new ByteWriter().writeVarint(30).writeVarint(31 * Retention.DAY_MILLIS);
     writer.writeBoolean(true).writeSignedVarint(toMillis(TODAY)).writeVarint(12);

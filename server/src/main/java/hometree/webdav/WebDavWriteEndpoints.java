@@ -191,15 +191,13 @@ public final class WebDavWriteEndpoints implements Endpoints {
     UploadAccess access = new UploadAccess(node, exchange);
     String path = getTreePath(exchange);
     Target target = resolveTarget(exchange, access, path);
-    if (!UploadAccess.applySpelling(target, path).equals(target.path())) {
-      // A sync program deletes the former spelling of what it has just uploaded.
-      throw new HometreeException(
-          ErrorCode.NOT_FOUND,
-          "%s does not exist in this letter case; a DELETE needs the listed spelling"
-              .formatted(path));
-    }
     Id version = WriteConditions.checkConditions(exchange, access.getView().find(path));
-    sendStatus(exchange, access.execute(target, new Operation.Delete(target.path(), version)));
+    sendStatus(
+        exchange,
+        access.execute(
+            target,
+            new Operation.Delete(
+                target.path(), UploadAccess.applySpelling(target, path), version)));
   }
 
   /**

@@ -399,6 +399,22 @@ class WebDavWriteTest extends UploadFixture {
   }
 
   @Test
+  void parentInAnotherCaseDeletesOnlyWhatWasNotUploadedUnderTheListedOne() {
+    for (String name : List.of("first", "equal", "sub/later", "old", "older")) {
+      putFile("trip/" + name, name, "").requireJson();
+    }
+    assertThat(client.send("DELETE", getUrl("TRIP/older"), "").getStatus()).isEqualTo(204);
+    for (String name : List.of("first", "equal", "sub/later")) {
+      assertThat(client.send("PUT", getUrl("Trip/" + name), name).getStatus()).isEqualTo(204);
+    }
+    for (String name : List.of("first", "equal", "sub/later", "sub", "OLD")) {
+      client.send("DELETE", getUrl("trip/" + name), "").assertProblem(404, "not_found");
+    }
+    assertThat(client.send("DELETE", getUrl("trip/old"), "").getStatus()).isEqualTo(204);
+    assertThat(listNames(directory + "/Trip")).containsExactlyInAnyOrder("first", "equal", "sub");
+  }
+
+  @Test
   void moveWhoseConnectionEndsWhileTheHostIsBlockedIsNotStarted() throws Exception {
     putFile("a", "first", "").requireJson();
     CompletableFuture<Boolean> isBlocked = new CompletableFuture<>();

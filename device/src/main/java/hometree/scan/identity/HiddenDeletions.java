@@ -7,7 +7,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
-import hometree.scan.record.Records;
+import hometree.scan.disk.VolumePath;
 import hometree.tree.identity.Component;
 import java.lang.ref.WeakReference;
 import java.util.LinkedHashMap;
@@ -21,9 +21,11 @@ import org.jspecify.annotations.Nullable;
  * itself, because a round of the matcher can come later than the save. Thread-safe.
  */
 final class HiddenDeletions {
+  record Location(Id volume, VolumePath path) {}
+
   private static final Body HIDDEN = Body.ofText("true");
 
-  private final SequencedMap<Records.Location, Source> sourcesByLocation = new LinkedHashMap<>();
+  private final SequencedMap<Location, Source> sourcesByLocation = new LinkedHashMap<>();
   private WeakReference<@Nullable RecordTable> readTable = new WeakReference<>(null);
   private int readRowCount;
 
@@ -34,7 +36,7 @@ final class HiddenDeletions {
       Supplier<ReplicaSnapshot> getSnapshot,
       Supplier<MatchContext> createContext,
       long nowMillis,
-      Records.Location location) {
+      Location location) {
     ReplicaSnapshot snapshot = getSnapshot.get();
     RecordTable table = snapshot.getTable();
     if (!readTable.refersTo(table)) {
@@ -65,7 +67,7 @@ final class HiddenDeletions {
   private void addSource(MatchContext context, Id id) {
     Source source = Source.findSource(context, context.snapshot().getTable().findRecord(id));
     if (source != null) {
-      sourcesByLocation.putLast(new Records.Location(source.volume(), source.path()), source);
+      sourcesByLocation.putLast(new Location(source.volume(), source.path()), source);
     }
   }
 

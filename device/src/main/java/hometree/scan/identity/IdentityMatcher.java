@@ -8,7 +8,6 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
-import hometree.scan.record.Records;
 import hometree.tree.identity.Edges;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +121,7 @@ public final class IdentityMatcher {
             replica::getSnapshot,
             this::createContext,
             wallClockMillis.getAsLong(),
-            new Records.Location(volume, directory.resolve(name)));
+            new HiddenDeletions.Location(volume, directory.resolve(name)));
     if (hidden != null && hidden.type() == status.type()) {
       return hidden.id();
     }

@@ -1,6 +1,7 @@
 package hometree.scan.ignore;
 
 import hometree.index.Household;
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.Volume;
@@ -12,10 +13,9 @@ import hometree.scan.ignore.DirectoryFingerprint.Match;
 import hometree.scan.ignore.ExclusionList.Content;
 import hometree.scan.ignore.ExclusionList.Target;
 import hometree.scan.ignore.LocalExclusions.OtherList;
-import hometree.scan.record.Records;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -107,12 +107,11 @@ record EarlierVolumes(
       names.remove(target.directory().path().getNames().getFirst());
       names.remove(target.fingerprint().path().getNames().getFirst());
     }
-    IntList rows = Records.listChildRows(snapshot, other);
-    return !names.isEmpty()
-        && !rows.isEmpty()
-        && rows.intStream()
-            .mapToObj(row -> new FileName(snapshot.getTable().readWinner(row).body().data()))
-            .noneMatch(names::contains);
+    RecordTable table = snapshot.getTable();
+    Set<FileName> earlierNames = new HashSet<>();
+    snapshot.forEachChild(
+        table.findRecord(other), row -> earlierNames.add(new FileName(table.readData(row))));
+    return !names.isEmpty() && !earlierNames.isEmpty() && Collections.disjoint(names, earlierNames);
   }
 
   /** Returns whether the directory itself is at its path, and not merely a copy of it. */
