@@ -63,7 +63,8 @@ final class DiskImage {
 
   /** Delayed allocation would spread the blocks of sparse files over the whole image. */
   private void mountImage(Path source) {
-    runScript("mount -o loop,noatime,nodelalloc,noinit_itable \"$0\" \"$1\"", source, mountPoint);
+    runScript(
+        "mount -o loop,discard,noatime,nodelalloc,noinit_itable \"$0\" \"$1\"", source, mountPoint);
   }
 
   private void unmountImage() {

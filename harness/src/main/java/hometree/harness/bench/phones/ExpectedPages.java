@@ -35,11 +35,11 @@ final class ExpectedPages {
     return pages;
   }
 
-  /** Returns the queries of {@link #readFolders}. */
-  static List<Map<String, String>> listQueries(ApiClient client, String newestDirectory) {
+  /** Returns the queries of {@link #readFolders}, with {@code directoryPath} as the directory. */
+  static List<Map<String, String>> listQueries(ApiClient client, String directoryPath) {
     List<Map<String, String>> queries = new ArrayList<>();
     List<String> paths = new ArrayList<>(StandardFolders.PATHS);
-    paths.add(newestDirectory);
+    paths.add(directoryPath);
     for (String parent : List.of("/Selections", StandardFolders.VIDEOS_BY_YEAR)) {
       client.forEachEntry(
           PageQuery.ofPath(parent), entry -> paths.add(parent + "/" + entry.name()));

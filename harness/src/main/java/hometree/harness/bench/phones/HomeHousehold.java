@@ -34,9 +34,10 @@ import java.util.stream.Stream;
 
 /**
  * The computers of the scenario {@code home}, each with real files on its own disk: a NAS with half
- * of them, which backs up the laptop's projects; a laptop; and a desktop that is usually off.
+ * of them, which backs up the laptop's small files; a laptop; and a desktop that is usually off.
  */
 final class HomeHousehold implements AutoCloseable {
+  private static final String BACKUP_PATH = "/Backed up";
   private static final int LAN_PORT = 7443;
   private static final int NAS_CORE_COUNT = 2;
   private static final int NAS_MEBIBYTES = 2048;
@@ -46,7 +47,7 @@ final class HomeHousehold implements AutoCloseable {
   private static final int FILES_PER_COPY = 50;
 
   /** Fewer changes than this are all edits, which need no scan. */
-  private static final int MIN_SCANNED_CHANGES = 100;
+  private static final int MIN_SCANNED_CHANGES = 1000;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -157,7 +158,10 @@ final class HomeHousehold implements AutoCloseable {
     int editCount =
         changeCount < MIN_SCANNED_CHANGES ? changeCount : BacklogEdits.countEdits(changeCount);
     if (editCount < changeCount) {
+      // One scan is faster than following each notification.
+      laptop.freeze();
       laptopVolume.applyChurn(changeCount - editCount);
+      laptop.unfreeze();
       client.rescanVolumes();
       laptop.waitUntilScanned(TIMEOUT);
     }
@@ -253,11 +257,13 @@ final class HomeHousehold implements AutoCloseable {
                 == 1);
   }
 
+  /** A backup's copies are not sparse, so it has only small files and the new photos. */
   private void startBackup() {
+    getClient()
+        .putFolder(BACKUP_PATH, "device:laptop (size:<3KB OR ext:" + LiveChanges.EXTENSION + ")");
     Path vault = Directories.createRecursively(directory.resolve("nas/vault"));
     nas.runCommand("volume", "add", "" + vault, "--name", "vault", "--managed").requireSuccess();
-    nas.runCommand("backup", "add", "/Devices/laptop/files/Projects", "--to", "/Devices/nas/vault")
-        .requireSuccess();
+    nas.runCommand("backup", "add", BACKUP_PATH, "--to", "/Devices/nas/vault").requireSuccess();
   }
 
   private static void enableLan(DeviceProcess device, String address, String name) {

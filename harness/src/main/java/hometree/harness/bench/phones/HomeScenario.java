@@ -5,7 +5,6 @@ import hometree.harness.Concurrency;
 import hometree.harness.HarnessException;
 import hometree.harness.Json;
 import hometree.harness.bench.phones.HomeSettings.Condition;
-import hometree.harness.client.ApiClient;
 import hometree.harness.workload.StandardFolders;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -14,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.openqa.selenium.WebDriverException;
 
@@ -39,6 +40,7 @@ final class HomeScenario {
   private final List<BenchPhone> returningPhones;
   private final BenchPhone newPhone;
   private final List<Integer> backlogs = new ArrayList<>(List.of(MIN_BACKLOG));
+  private final List<Map<String, String>> folderQueries = new ArrayList<>();
   private final Path directory;
   private final boolean verifies;
 
@@ -101,6 +103,10 @@ final class HomeScenario {
   /** Leaves the pages open, as every round does. */
   private void pairPhones() {
     reportProgress("the NAS has its limits");
+    // Listing the folders takes the laptop as long as the first sync takes the phones.
+    Future<List<Map<String, String>>> queries =
+        CompletableFuture.supplyAsync(
+            () -> ExpectedPages.listQueries(household.laptop.getClient(), "/Devices"));
     byte[] authority = PhoneHousehold.readAuthority(household.getClient());
     Concurrency.runInParallel(
         returningPhones,
@@ -110,6 +116,7 @@ final class HomeScenario {
           phone.signIn(PhoneHousehold.pairPhone(household.getClient(), phone.name, "/"));
         });
     syncPhones(returningPhones);
+    folderQueries.addAll(Concurrency.getResult(queries));
     reportProgress("the phones are paired");
   }
 
@@ -160,6 +167,7 @@ final class HomeScenario {
       phone.close();
       household.createBacklog(backlogs.get(index) - backlogs.get(index - 1));
     }
+    reportProgress(condition + ": the backlogs exist");
     if (condition.hasDesktop()) {
       // The open page then syncs through the desktop, which is warm after that.
       household.writeMarker();
@@ -183,9 +191,6 @@ final class HomeScenario {
    * Returns this round's share of the folders, and searches that no comparison of copies changes.
    */
   private List<Map<String, String>> selectQueries(int roundIndex) {
-    ApiClient client = household.laptop.getClient();
-    List<Map<String, String>> folderQueries =
-        ExpectedPages.listQueries(client, household.getNewestDirectory());
     List<Map<String, String>> queries = new ArrayList<>();
     for (int index = roundIndex % FOLDER_STRIDE;
         index < folderQueries.size();
