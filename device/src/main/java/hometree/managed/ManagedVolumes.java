@@ -8,6 +8,7 @@ import hometree.runtime.WorkClass;
 import hometree.scan.VolumeManager;
 import hometree.scan.disk.DirectoryHandle;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ public final class ManagedVolumes implements AutoCloseable {
   private final Map<Id, ManagedDirectory> directories = new ConcurrentHashMap<>();
   private final Job cleanup;
 
+  /** When each volume was last cleaned, since it became writable. Confined to {@link #cleanup}. */
+  private final Map<Id, Long> cleanupNanos = new HashMap<>();
+
   public ManagedVolumes(VolumeManager volumes, DirectoryHandle.Opener opener, Scheduler scheduler) {
     this.volumes = volumes;
     this.opener = opener;
@@ -31,7 +35,7 @@ public final class ManagedVolumes implements AutoCloseable {
     cleanup =
         scheduler.createJob(
             "deleting stale staged files", WorkClass.BLOCKING, this::deleteStaleFiles);
-    cleanup.signalAfter(Scheduler.POLL_INTERVAL);
+    cleanup.startPolling();
   }
 
   /**
@@ -50,7 +54,6 @@ public final class ManagedVolumes implements AutoCloseable {
   }
 
   private ManagedDirectory createDirectory(Id volume) {
-    cleanup.signal();
     return new ManagedDirectory(
         volume,
         () -> volumes.findManagedRoot(volume),
@@ -58,17 +61,24 @@ public final class ManagedVolumes implements AutoCloseable {
         scheduler.createExecutor(WorkClass.BLOCKING, MAX_CONCURRENT_SYNCS));
   }
 
+  /** Reads a disk only if its volume has become writable, or after {@link #CLEANUP_INTERVAL}. */
   private void deleteStaleFiles() {
-    for (var volume : volumes.listVolumes()) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    cleanupNanos
+        .entrySet()
+        .removeIf(entry ->
+            findDirectory(entry.getKey()) == null
+                || nowNanos - entry.getValue() >= CLEANUP_INTERVAL.toNanos());
+    for (var volume : volumes.listActivities()) {
       ManagedDirectory directory = findDirectory(volume.id());
-      try {
-        if (directory != null) {
+      if (directory != null && !cleanupNanos.containsKey(volume.id())) {
+        try {
           directory.deleteStaleFiles();
+          cleanupNanos.put(volume.id(), nowNanos);
+        } catch (HometreeException e) {
+          LoggerFactory.getLogger(ManagedVolumes.class).debug("cannot clean {}", volume.root(), e);
         }
-      } catch (HometreeException e) {
-        LoggerFactory.getLogger(ManagedVolumes.class).debug("cannot clean {}", volume.path(), e);
       }
     }
-    cleanup.signalAfter(CLEANUP_INTERVAL);
   }
 }

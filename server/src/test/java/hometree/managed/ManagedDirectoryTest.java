@@ -15,6 +15,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Sha256;
+import hometree.runtime.Scheduler;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.volume.ManagedFlag;
 import java.io.IOException;
@@ -163,6 +164,22 @@ class ManagedDirectoryTest {
             client.get("/v1/list?path=/Devices/nas/store").requireJson().findValuesAsText("name"))
         .containsExactly("photos");
     client.get("/v1/stat?path=/Devices/nas/store/photos/Backups/node_modules/a.tmp").requireJson();
+  }
+
+  @Test
+  void diskThatReturnsAfterTheStartLosesItsStagedFiles() throws IOException, InterruptedException {
+    var _ = stageText("abandoned");
+    device.close();
+    Path detachedRoot = Files.move(root, temporary.resolve("detached"));
+    device = TestDevice.start(temporary.resolve("home"));
+    Thread.sleep(Scheduler.POLL_INTERVAL.multipliedBy(2));
+
+    Files.move(detachedRoot, root);
+    device.getClient().send("POST", "/v1/volumes/rescan", "").requireJson();
+
+    waitUntil(
+        "the staged file is deleted",
+        () -> requireNonNull(root.resolve(".hometree/staging").toFile().list()).length == 0);
   }
 
   @Test
