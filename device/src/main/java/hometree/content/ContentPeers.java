@@ -40,6 +40,11 @@ public interface ContentPeers {
   /** Returns how long ago the newest ping or request that {@code device} has answered was sent. */
   Duration getReplyAge(DeviceId device);
 
+  /** See {@link hometree.runtime.SilenceClock#subtractStalls}. */
+  default Duration subtractStalls(Duration age) {
+    return age;
+  }
+
   /** Returns what the probes of {@link #sendPing} show about the route to {@code device}. */
   default PathState getPathState(DeviceId device) {
     return PathState.NORMAL;

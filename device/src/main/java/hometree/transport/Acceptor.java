@@ -72,7 +72,7 @@ final class Acceptor {
   }
 
   private void serve(MeteredSocket socket, Dispatcher dispatcher) {
-    TaskRunner.Timer timeout = threads.schedule(socket::close, HANDSHAKE_TIMEOUT);
+    TaskRunner.Timer timeout = SilenceTimer.startTimer(threads, HANDSHAKE_TIMEOUT, socket::close);
     try (socket) {
       Connection connection;
       Hello hello;

@@ -2,6 +2,7 @@ package hometree.transport;
 
 import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
+import hometree.sync.peer.FailureDetector;
 import hometree.transport.address.Address;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.Link;
@@ -48,9 +49,6 @@ final class LinkManager implements RouteService.Links {
 
   /** How long a link may stay silent after the ping that follows a wake or a change of network. */
   private static final Duration LINK_TEST_TIMEOUT = Duration.ofSeconds(2);
-
-  /** A later timer shows that this process is starved, and may not have read the reply. */
-  private static final Duration MAX_TIMER_DELAY = Duration.ofMillis(250);
 
   private final DeviceId localDevice;
   private final TransportStore store;
@@ -199,36 +197,38 @@ final class LinkManager implements RouteService.Links {
     }
   }
 
-  /**
-   * A peer that has closed its end of a link answers the ping with a reset, which causes a dial.
-   */
   void reconnectAll() {
-    for (Peer peer : peers.getPeers()) {
-      long receivedBytes = peer.getTraffic().receivedBytes().get();
-      for (Link link : peer.listLinks()) {
-        link.sendPing();
-        closeUnlessAnswered(link, peer, receivedBytes);
-      }
-    }
+    testLinks(LINK_TEST_TIMEOUT, "no reply after a wake or a change of network");
     routes.getRelays().reconnectAll();
     redialers.values().forEach(Redialer::dialNow);
   }
 
-  private void closeUnlessAnswered(Link link, Peer peer, long receivedBytes) {
-    long dueNanos = threads.getMonotonicNanos() + LINK_TEST_TIMEOUT.toNanos();
-    var _ =
-        threads.schedule(
-            () -> {
-              if (link.isClosed() || peer.getTraffic().receivedBytes().get() != receivedBytes) {
-                return;
-              }
-              if (threads.getMonotonicNanos() - dueNanos > MAX_TIMER_DELAY.toNanos()) {
-                closeUnlessAnswered(link, peer, receivedBytes);
-              } else {
-                link.close("no reply after a wake or a change of network");
-              }
-            },
-            LINK_TEST_TIMEOUT);
+  /** The kernel has kept the connections, and the peers may be as short of processor time. */
+  void resumeAfterStall() {
+    testLinks(FailureDetector.DEAD_TIMEOUT, "no reply after a stall of this device");
+    routes.getRelays().resumeAfterStall();
+    redialers.values().forEach(Redialer::dialNow);
+  }
+
+  /**
+   * A peer that has closed its end of a link answers the ping with a reset, which causes a dial.
+   */
+  private void testLinks(Duration timeout, String closeReason) {
+    for (Peer peer : peers.getPeers()) {
+      long receivedBytes = peer.getTraffic().receivedBytes().get();
+      for (Link link : peer.listLinks()) {
+        link.sendPing();
+        var _ =
+            SilenceTimer.startTimer(
+                threads,
+                timeout,
+                () -> {
+                  if (peer.getTraffic().receivedBytes().get() == receivedBytes) {
+                    link.close(closeReason);
+                  }
+                });
+      }
+    }
   }
 
   /** Dials the disconnected members at {@code source}, and returns whether to answer the probe. */

@@ -38,7 +38,8 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
     this.discovery = discovery;
     hosts = listener.findHosts();
     monitor =
-        new ReachabilityMonitor(this, listener.getProber()::sendRequest, System::currentTimeMillis);
+        new ReachabilityMonitor(
+            this, listener.getProber()::sendRequest, System::currentTimeMillis, System::nanoTime);
   }
 
   void startMonitoring() {
@@ -88,6 +89,12 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
   @Override
   public void reconnectAll() {
     links.reconnectAll();
+    refreshHosts();
+  }
+
+  @Override
+  public void resumeAfterStall() {
+    links.resumeAfterStall();
     refreshHosts();
   }
 

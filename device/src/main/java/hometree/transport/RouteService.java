@@ -344,7 +344,7 @@ final class RouteService implements RelayPool.Listener {
   private void dialLink(Peer peer, Hello.Purpose purpose, ConnectionRace.Attempt attempt)
       throws IOException {
     SocketRegistry scope = sockets.createChild();
-    var timeout = threads.schedule(() -> scope.setEnabled(false), Acceptor.HANDSHAKE_TIMEOUT);
+    var timeout = SilenceTimer.startTimer(threads, Acceptor.HANDSHAKE_TIMEOUT, () -> scope.setEnabled(false));
     try {
       links.establishLink(peer, attempt.connect(scope), purpose);
     } catch (IOException e) {

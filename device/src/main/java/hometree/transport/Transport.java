@@ -5,6 +5,7 @@ import hometree.content.ContentStream;
 import hometree.content.PathState;
 import hometree.model.DeviceId;
 import hometree.runtime.Scheduler;
+import hometree.runtime.SilenceClock;
 import hometree.runtime.TaskGroup;
 import hometree.store.KeyValueStore;
 import hometree.sync.peer.PeerChannel;
@@ -78,6 +79,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
    * @return a future that completes when each member has failed to answer or sent a first frame
    */
   public synchronized CompletableFuture<?> start(TransportHandler handler) {
+    SilenceClock.SYSTEM.start();
     links.setHandler(handler, network::handleNewLink);
     started = true;
     applySettings();
@@ -250,6 +252,11 @@ public final class Transport implements ContentPeers, AutoCloseable {
   @Override
   public Duration getSilence(DeviceId device) {
     return links.getRoutes().getSilence(device);
+  }
+
+  @Override
+  public Duration subtractStalls(Duration age) {
+    return SilenceClock.SYSTEM.subtractStalls(age);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package hometree.sync.peer;
 
+import hometree.runtime.SilenceClock;
+import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
@@ -7,14 +9,18 @@ import java.util.function.LongSupplier;
  * asked, and then as dead. Thread-safe.
  */
 public final class FailureDetector {
-  private static final long MIN_STALL_TIMEOUT_MILLIS = 1000;
-  private static final long DEAD_TIMEOUT_MILLIS = 8000;
+  /** The silence after which a link that owes a reply is closed. */
+  public static final Duration DEAD_TIMEOUT = Duration.ofSeconds(8);
 
+  private static final long MIN_STALL_TIMEOUT_MILLIS = 1000;
+
+  private final SilenceClock clock;
   private final LongSupplier roundTripNanos;
   private volatile long receivedAtMillis;
   private volatile boolean isStalled;
 
-  FailureDetector(long nowNanos, LongSupplier roundTripNanos) {
+  FailureDetector(long nowNanos, SilenceClock clock, LongSupplier roundTripNanos) {
+    this.clock = clock;
     this.roundTripNanos = roundTripNanos;
     recordFrame(nowNanos);
   }
@@ -52,10 +58,11 @@ public final class FailureDetector {
 
   /** Returns whether the link must be closed, given an unanswered probe of {@code sentAtMillis}. */
   public boolean isDead(long sentAtMillis, long nowMillis) {
-    return measureSilenceMillis(sentAtMillis, nowMillis) > DEAD_TIMEOUT_MILLIS;
+    return measureSilenceMillis(sentAtMillis, nowMillis) > DEAD_TIMEOUT.toMillis();
   }
 
   private long measureSilenceMillis(long sentAtMillis, long nowMillis) {
-    return nowMillis - Math.max(sentAtMillis, receivedAtMillis);
+    long startMillis = Math.max(sentAtMillis, receivedAtMillis);
+    return clock.measureNanos(startMillis * 1_000_000, nowMillis * 1_000_000) / 1_000_000;
   }
 }

@@ -1,5 +1,6 @@
 package hometree.sync.peer;
 
+import hometree.runtime.SilenceClock;
 import java.util.OptionalLong;
 
 /**
@@ -54,8 +55,8 @@ public final class PeerChannel {
   private long answeredNanos;
 
   /** Creates the channel of a link that was established at {@code nowNanos}. */
-  public PeerChannel(long nowNanos) {
-    failureDetector = new FailureDetector(nowNanos, this::getRoundTripNanos);
+  public PeerChannel(long nowNanos, SilenceClock clock) {
+    failureDetector = new FailureDetector(nowNanos, clock, this::getRoundTripNanos);
     answeredNanos = nowNanos;
     pingedAtNanos = nowNanos - PING_INTERVAL_NANOS;
   }

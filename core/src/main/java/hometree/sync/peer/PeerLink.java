@@ -1,5 +1,7 @@
 package hometree.sync.peer;
 
+import hometree.runtime.SilenceClock;
+
 /** The sending half of an authenticated, ordered, reliable connection to one peer. Thread-safe. */
 public interface PeerLink {
   /** The size limit of a frame in either direction. */
@@ -17,7 +19,7 @@ public interface PeerLink {
    * Returns the channel in which the session that starts at {@code nowNanos} measures this link.
    */
   default PeerChannel openChannel(long nowNanos) {
-    return new PeerChannel(nowNanos);
+    return new PeerChannel(nowNanos, SilenceClock.WITHOUT_STALLS);
   }
 
   /** Closes the connection without blocking. Idempotent. */

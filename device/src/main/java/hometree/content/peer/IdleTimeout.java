@@ -7,6 +7,8 @@ import hometree.model.DeviceId;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Ends a wait for {@code device}, by what the transport has received from it on any connection. One
@@ -66,7 +68,18 @@ public record IdleTimeout(
         && elapsed.compareTo(replyAge.multipliedBy(ROUND_TRIPS_PER_STREAM)) < 0;
   }
 
+  /**
+   * Stalls of this process extend {@code limit}, but only as far as a refusal stays within P2's
+   * time, and until the process has run for long enough to read an answer.
+   */
   private boolean hasLasted(Duration age, Duration limit) {
-    return deadline.getElapsed().compareTo(limit) >= 0 && age.compareTo(limit) >= 0;
+    Duration waited = Collections.min(List.of(deadline.getElapsed(), age));
+    Duration running = peers.subtractStalls(waited);
+    Duration extendedLimit =
+        Collections.min(
+            List.of(limit.plus(ReadDeadline.MIN_ANSWER_TIME), ReadDeadline.MAX_HOLDER_TIME));
+    return running.compareTo(limit) >= 0
+        || (waited.compareTo(extendedLimit) >= 0
+            && running.compareTo(ReadDeadline.MIN_ANSWER_TIME) >= 0);
   }
 }

@@ -1,6 +1,7 @@
 package hometree.transport.channel;
 
 import hometree.model.DeviceId;
+import hometree.runtime.SilenceClock;
 import hometree.runtime.SystemTaskRunner;
 import hometree.sync.peer.Message.Ping;
 import hometree.sync.peer.MessageCodec;
@@ -48,7 +49,7 @@ public final class Link implements PeerLink {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
   private final long startNanos = System.nanoTime();
-  private final PeerChannel channel = new PeerChannel(startNanos);
+  private final PeerChannel channel = new PeerChannel(startNanos, SilenceClock.SYSTEM);
 
   /** Adds the size of each sent and received frame to {@code frameBytes}. */
   public Link(Connection connection, long id, long runId, AtomicLong frameBytes) {

@@ -15,8 +15,14 @@ public final class ReachabilityMonitor {
   /** One probe per tick costs 0.54 MB of IP packets an hour. */
   public static final Duration TICK_INTERVAL = Duration.ofMillis(200);
 
-  /** A longer time between two ticks means that the process was suspended or frozen. */
+  /** A longer time between two ticks means that the process was suspended or stalled. */
   private static final long MAX_TICK_GAP_MILLIS = 2000;
+
+  /**
+   * A longer stall counts as a suspend, during which the monotonic clock of Windows advances. The
+   * peers have closed their links by then: they probe after 25 s, and wait for 8 s.
+   */
+  private static final long MAX_STALL_MILLIS = 33_000;
 
   private static final int TICKS_PER_DISCOVERY_QUERY = 50;
   private static final int TICKS_PER_PROBE_ROUND = 5;
@@ -40,13 +46,18 @@ public final class ReachabilityMonitor {
     /** Tests every link and dials every member that has none. */
     void reconnectAll();
 
+    /** As {@link #reconnectAll}, but each connection keeps its ordinary timeout. */
+    void resumeAfterStall();
+
     void sendDiscoveryQuery();
   }
 
   private final Network network;
   private final Predicate<Address> probeSender;
   private final LongSupplier wallClockMillis;
+  private final LongSupplier monotonicNanos;
   private long lastTickMillis;
+  private long lastTickNanos;
   private long tickCount;
   private long probeCount;
   private long nextRoundTick;
@@ -55,10 +66,11 @@ public final class ReachabilityMonitor {
    * Creates a monitor of {@code network}.
    *
    * @param probeSender see {@link Prober#sendRequest}
-   * @param wallClockMillis unlike the monotonic clock, it advances during a suspend
+   * @param wallClockMillis unlike {@code monotonicNanos}, it advances during a suspend
    */
   public ReachabilityMonitor(
-      Network network, Predicate<Address> probeSender, LongSupplier wallClockMillis) {
+      Network network, Predicate<Address> probeSender, LongSupplier wallClockMillis, LongSupplier monotonicNanos) {
+    this.monotonicNanos = monotonicNanos;
     this.network = network;
     this.probeSender = probeSender;
     this.wallClockMillis = wallClockMillis;
@@ -72,10 +84,18 @@ public final class ReachabilityMonitor {
   /** Call it every {@link #TICK_INTERVAL}. */
   public synchronized void runTick() {
     long nowMillis = wallClockMillis.getAsLong();
-    if (tickCount++ > 0 && nowMillis - lastTickMillis > MAX_TICK_GAP_MILLIS) {
-      network.reconnectAll();
+    long nowNanos = monotonicNanos.getAsLong();
+    long gapMillis = nowMillis - lastTickMillis;
+    if (tickCount++ > 0 && gapMillis > MAX_TICK_GAP_MILLIS) {
+      long suspendedMillis = gapMillis - (nowNanos - lastTickNanos) / 1_000_000;
+      if (gapMillis > MAX_STALL_MILLIS || suspendedMillis > MAX_TICK_GAP_MILLIS / 2) {
+        network.reconnectAll();
+      } else {
+        network.resumeAfterStall();
+      }
     }
     lastTickMillis = nowMillis;
+    lastTickNanos = nowNanos;
     long groupSize =
         Math.max(1L + network.countConnectedPeers(), network.isAway() ? AWAY_GROUP_SIZE : 1);
     // A group of n connected devices together searches at 1/n of an isolated device's rate, so the

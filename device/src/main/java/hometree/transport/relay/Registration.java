@@ -2,6 +2,7 @@ package hometree.transport.relay;
 
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
+import hometree.runtime.SilenceClock;
 import hometree.runtime.TaskGroup;
 import hometree.transport.address.RelayUrl;
 import hometree.transport.channel.Connection;
@@ -10,6 +11,7 @@ import hometree.transport.channel.SocketRegistry;
 import hometree.transport.dial.Dialer;
 import hometree.transport.route.Route;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
@@ -84,8 +86,8 @@ public final class Registration implements AutoCloseable {
   private volatile Runnable forwardingListener = () -> {};
   private boolean isAwaitingPing;
 
-  /** When the next ping is due, or its answer. */
-  private long pingDeadlineNanos;
+  /** When the awaited ping was sent, or else when the last one was answered. */
+  private long pingNanos;
 
   /** Connects to the relay of {@code url}, and registers {@code localDevice} with its token. */
   public Registration(
@@ -99,7 +101,7 @@ public final class Registration implements AutoCloseable {
     this.localDevice = localDevice;
     this.threads = threads;
     this.listener = listener;
-    pingDeadlineNanos = threads.getMonotonicNanos() + RelayMessage.PING_INTERVAL.toNanos();
+    pingNanos = threads.getMonotonicNanos();
     route = new Route.Relayed(url.address());
     dataSockets = sockets.createChild();
     control = dialer.withScope(sockets).connect(url.key(), List.of(url.address()), TIMEOUT);
@@ -168,14 +170,17 @@ public final class Registration implements AutoCloseable {
 
   /** Handles the next message or the next ping, and fails if a ping has gone unanswered. */
   public void handleNextMessage() throws IOException {
-    long remainingNanos = pingDeadlineNanos - threads.getMonotonicNanos();
+    long remainingNanos =
+        isAwaitingPing
+            ? TIMEOUT.toNanos() - SilenceClock.SYSTEM.measureNanos(pingNanos)
+            : RelayMessage.PING_INTERVAL.toNanos() - (threads.getMonotonicNanos() - pingNanos);
     if (remainingNanos <= 0) {
       if (isAwaitingPing) {
         throw new SocketTimeoutException(
             "no answer to a ping within " + TIMEOUT.toSeconds() + " s");
       }
       isAwaitingPing = true;
-      pingDeadlineNanos = threads.getMonotonicNanos() + TIMEOUT.toNanos();
+      pingNanos = threads.getMonotonicNanos();
       sendMessage(new RelayMessage.Ping());
       return;
     }
@@ -202,7 +207,7 @@ public final class Registration implements AutoCloseable {
       }
       case RelayMessage.Ping _ -> {
         isAwaitingPing = false;
-        pingDeadlineNanos = threads.getMonotonicNanos() + RelayMessage.PING_INTERVAL.toNanos();
+        pingNanos = threads.getMonotonicNanos();
       }
       default -> throw new ProtocolException("unexpected relay message " + message);
     }
@@ -234,10 +239,7 @@ public final class Registration implements AutoCloseable {
     long startNanos = threads.getMonotonicNanos();
     Duration timeout = baseTimeout.plus(roundTrip.multipliedBy(6));
     try (MeteredSocket socket = call(grant.handle(), dataSockets, timeout)) {
-      socket.setSoTimeout(
-          Math.clamp(
-              timeout.minusNanos(threads.getMonotonicNanos() - startNanos).toMillis(), 1, 60_000));
-      if (socket.getInputStream().read() >= 0) {
+      if (awaitByte(socket, startNanos, timeout)) {
         return true;
       }
     } catch (IOException e) {
@@ -252,6 +254,22 @@ public final class Registration implements AutoCloseable {
       LockSupport.parkNanos(TRAFFIC_POLL_INTERVAL.toNanos());
     }
     return false;
+  }
+
+  /** This device answers its own call, so a stall of this process delays the byte. */
+  private static boolean awaitByte(MeteredSocket socket, long startNanos, Duration timeout)
+      throws IOException {
+    InputStream input = socket.getInputStream();
+    socket.setSoTimeout((int) TRAFFIC_POLL_INTERVAL.toMillis());
+    while (true) {
+      try {
+        return input.read() >= 0;
+      } catch (SocketTimeoutException e) {
+        if (SilenceClock.SYSTEM.measureNanos(startNanos) >= timeout.toNanos()) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Returns whether a data connection has received bytes within {@code interval}. */

@@ -164,6 +164,17 @@ public final class RelayPool {
     }
   }
 
+  /** As {@link #reconnectAll}, but a registration ends only if its relay answers with a reset. */
+  public void resumeAfterStall() {
+    for (RelayClient client : clients.values()) {
+      Registration registration = client.findRegistration();
+      if (registration != null) {
+        registration.sendMessage(new RelayMessage.Ping());
+      }
+      client.skipBackoff();
+    }
+  }
+
   /** Returns a registration with {@code relay}, preferably under a token that the device has. */
   private Optional<Registration> findRegistration(Route.Relayed relay, DeviceId device) {
     return streamClients(relay)

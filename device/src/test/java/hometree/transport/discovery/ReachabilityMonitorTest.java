@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 class ReachabilityMonitorTest implements ReachabilityMonitor.Network {
   private final List<Address> probedAddresses = new ArrayList<>();
   private long nowMillis;
+  private long nowNanos;
+  private int stallCount;
   private int connectedCount;
   private int absentCount = 13;
   private int reconnectCount;
@@ -20,7 +22,7 @@ class ReachabilityMonitorTest implements ReachabilityMonitor.Network {
   private boolean isAway;
   private final ReachabilityMonitor monitor =
       new ReachabilityMonitor(
-          this, address -> probedAddresses.add(address) && hasNewRoute, () -> nowMillis);
+          this, address -> probedAddresses.add(address) && hasNewRoute, () -> nowMillis, () -> nowNanos);
 
   @Test
   void routeChangeReconnectsWithoutATickIfAPeerBecameRoutable() {
@@ -74,15 +76,33 @@ class ReachabilityMonitorTest implements ReachabilityMonitor.Network {
   }
 
   @Test
+  void stallIsNoWakeUnlessItOutlastsEveryLink() {
+    runTicks(1);
+    advanceClocks(5, 5);
+    assertThat(List.of(stallCount, reconnectCount)).containsExactly(1, 0);
+    advanceClocks(5, 0);
+    assertThat(List.of(stallCount, reconnectCount)).containsExactly(1, 1);
+    advanceClocks(40, 40);
+    assertThat(List.of(stallCount, reconnectCount)).containsExactly(1, 2);
+  }
+
+  @Test
   void burstOfNewLinksProbesEachAbsentPeerOnce() {
     monitor.handleNewLink();
     monitor.handleNewLink();
     assertThat(probedAddresses).hasSize(13).doesNotHaveDuplicates();
   }
 
+  private void advanceClocks(long wallClockSeconds, long monotonicSeconds) {
+    nowMillis += wallClockSeconds * 1000;
+    nowNanos += monotonicSeconds * 1_000_000_000;
+    runTicks(1);
+  }
+
   private void runTicks(int tickCount) {
     for (int index = 0; index < tickCount; index++) {
       nowMillis += ReachabilityMonitor.TICK_INTERVAL.toMillis();
+      nowNanos += ReachabilityMonitor.TICK_INTERVAL.toNanos();
       monitor.runTick();
     }
   }
@@ -110,6 +130,11 @@ class ReachabilityMonitorTest implements ReachabilityMonitor.Network {
   @Override
   public void reconnectAll() {
     reconnectCount++;
+  }
+
+  @Override
+  public void resumeAfterStall() {
+    stallCount++;
   }
 
   @Override
