@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,13 @@ public interface ContentPeers {
    * @throws IOException if the device is unreachable or synchronization is paused
    */
   ContentStream openStream(DeviceId device, Duration timeout) throws IOException;
+
+  /**
+   * Asks {@code device} for the state of its volumes, without opening a stream. Never blocks.
+   *
+   * @param listener gets this and all later replies, if any arrive, and must not block
+   */
+  void requestVolumeReport(DeviceId device, Consumer<VolumeReport> listener);
 
   /** Returns whether some route leads to {@code device}. Called once per listed entry. */
   boolean isReachable(DeviceId device);

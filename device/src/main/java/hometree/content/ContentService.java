@@ -261,6 +261,11 @@ public final class ContentService implements AutoCloseable {
     return renderer.listMissingPrograms();
   }
 
+  /** Never blocks. */
+  public VolumeReport reportVolumes() {
+    return provider.reportVolumes();
+  }
+
   /** Answers the requests of {@code device} until {@code stream} ends, and closes it. */
   public void serveStream(DeviceId device, ContentStream stream) {
     server.serveStream(device, stream);

@@ -70,6 +70,7 @@ final class RouteService implements RelayPool.Listener {
   private final StreamServer server;
   private final InterfaceSelector interfaces;
   private final BypassLinks bypassLinks;
+  private final VolumeQueries volumeQueries;
   private final Set<Route.Relayed> reportedRelays = new HashSet<>();
 
   RouteService(
@@ -104,6 +105,13 @@ final class RouteService implements RelayPool.Listener {
     server = new StreamServer(router, dialer, threads, links::getHandler, links::serveSocket);
     interfaces = new InterfaceSelector(directory, dialer, hellos, threads);
     bypassLinks = new BypassLinks(peers, threads, this::rankRoutes, this::dialBypassLink);
+    volumeQueries =
+        new VolumeQueries(
+            localDevice, peers, this::rankRoutes, () -> links.getHandler().reportVolumes());
+  }
+
+  VolumeQueries getVolumeQueries() {
+    return volumeQueries;
   }
 
   RelayPool getRelays() {
@@ -240,6 +248,7 @@ final class RouteService implements RelayPool.Listener {
       case RouteMessage.Advertisement advertisement ->
           router.handleAdvertisement(peer.getId(), advertisement);
       case RouteMessage.Probe probe -> router.handleProbe(peer.getId(), probe);
+      case RouteMessage.VolumeQuery query -> volumeQueries.handleQuery(peer, query);
       case RouteMessage.PunchRequest request ->
           dialer.getPuncher().handleRequest(peer, request.token(), sockets, links::serveSocket);
       case RouteMessage.PunchAddress address -> dialer.getPuncher().handleAddress(peer, address);

@@ -3,6 +3,7 @@ package hometree.transport;
 import hometree.content.ContentPeers;
 import hometree.content.ContentStream;
 import hometree.content.PathState;
+import hometree.content.VolumeReport;
 import hometree.model.DeviceId;
 import hometree.runtime.Scheduler;
 import hometree.runtime.SilenceClock;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -299,6 +301,11 @@ public final class Transport implements ContentPeers, AutoCloseable {
   @Override
   public ContentStream openStream(DeviceId device, Duration timeout) throws IOException {
     return links.getRoutes().openContentStream(device, StreamRequest.CONTENT, timeout);
+  }
+
+  @Override
+  public void requestVolumeReport(DeviceId device, Consumer<VolumeReport> listener) {
+    links.getRoutes().getVolumeQueries().requestReport(device, listener);
   }
 
   /** As {@link #openStream}, for {@link TransportHandler#serveUploads}. */

@@ -1,6 +1,7 @@
 package hometree.transport;
 
 import hometree.content.ContentStream;
+import hometree.content.VolumeReport;
 import hometree.model.DeviceId;
 import hometree.transport.channel.Link;
 import hometree.transport.membership.RetirementNotice;
@@ -33,6 +34,9 @@ public interface TransportHandler {
   default Set<DeviceId> listStalledPeers() {
     return Set.of();
   }
+
+  /** Called on a link's reader thread. Never blocks. */
+  VolumeReport reportVolumes();
 
   /** Serves a member's content requests until {@code stream} ends. */
   void serveContent(DeviceId device, ContentStream stream);

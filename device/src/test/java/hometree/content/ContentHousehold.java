@@ -45,6 +45,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Devices whose content travels over loopback sockets and whose metadata moves only on request. */
@@ -253,6 +254,15 @@ public final class ContentHousehold implements AutoCloseable {
               () -> target.content.serveStream(replica.getDeviceId(), server));
         }
         return client;
+      }
+    }
+
+    @Override
+    public void requestVolumeReport(DeviceId device, Consumer<VolumeReport> listener) {
+      Device target = Objects.requireNonNull(devices.get(device));
+      if (!target.frozen && !target.receivesNothing) {
+        SystemTaskRunner.NETWORK_EXECUTOR.execute(
+            () -> listener.accept(target.content.reportVolumes()));
       }
     }
 

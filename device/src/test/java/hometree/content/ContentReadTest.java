@@ -445,6 +445,20 @@ class ContentReadTest extends ContentTestBase {
     assertThat(laptop.content.findRemoteScan(scan.volume(), host)).isNull();
   }
 
+  @Test
+  void listingOpensNoStream() {
+    ScanProgress scan = new ScanProgress(nas.volume.volumeId, 300, 1000);
+    nas.volume.runningScans = List.of(scan);
+    Id file = nas.volume.createFile("a", OLD_BYTES);
+    household.replicateAll();
+
+    assertThat(laptop.getAvailability(file)).isEqualTo(Availability.ONLINE);
+    waitUntil(
+        "the owner has reported",
+        () -> laptop.content.findRemoteScan(scan.volume(), nas.replica.getDeviceId()) != null);
+    assertThat(nas.acceptedStreamCount).hasValue(0);
+  }
+
   private void checkRandomRanges(Id file, int seed) {
     Random random = new Random(seed);
     try (ContentHandle handle = laptop.openFile(file)) {

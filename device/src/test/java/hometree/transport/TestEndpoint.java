@@ -1,6 +1,7 @@
 package hometree.transport;
 
 import hometree.content.ContentStream;
+import hometree.content.VolumeReport;
 import hometree.model.DeviceId;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
@@ -38,6 +39,7 @@ public final class TestEndpoint implements TransportHandler, AutoCloseable {
   final List<Link> openLinks = new CopyOnWriteArrayList<>();
   final List<byte[]> frames = new CopyOnWriteArrayList<>();
   final AtomicInteger sessionCount = new AtomicInteger();
+  volatile VolumeReport volumeReport = VolumeReport.EMPTY;
 
   TestEndpoint(DeviceKey key, DeviceId household, KeyValueStore store, TransportOptions options) {
     this(key, household, AdmissionChain.EMPTY, store, options);
@@ -107,6 +109,11 @@ public final class TestEndpoint implements TransportHandler, AutoCloseable {
   @Override
   public boolean isBacklogOnSlowLink() {
     return false;
+  }
+
+  @Override
+  public VolumeReport reportVolumes() {
+    return volumeReport;
   }
 
   @Override

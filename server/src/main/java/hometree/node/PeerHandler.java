@@ -2,6 +2,7 @@ package hometree.node;
 
 import hometree.content.ContentService;
 import hometree.content.ContentStream;
+import hometree.content.VolumeReport;
 import hometree.model.DeviceId;
 import hometree.replica.Replica;
 import hometree.sync.PeerSession;
@@ -62,6 +63,11 @@ record PeerHandler(
   @Override
   public Set<DeviceId> listStalledPeers() {
     return engine.getStalledPeers();
+  }
+
+  @Override
+  public VolumeReport reportVolumes() {
+    return content.reportVolumes();
   }
 
   @Override

@@ -88,10 +88,6 @@ public record PeerRequest(
     return of(FrameType.BACKUP_QUERY, new ByteWriter().writeBytes(query), Protocol.BUSY_TIMEOUT);
   }
 
-  static PeerRequest ofReportVolumes() {
-    return of(FrameType.REPORT_VOLUMES, new ByteWriter(), Protocol.BUSY_TIMEOUT);
-  }
-
   PeerRequest withoutRead() {
     return new PeerRequest(type, payload, 0, 0, deadline);
   }

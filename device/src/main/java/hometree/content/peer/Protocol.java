@@ -73,8 +73,8 @@ public final class Protocol {
     DIGEST,
     /** A content key. The result is a JPEG image. */
     THUMBNAIL,
-    /** The result is a {@code VolumeReport}. */
-    REPORT_VOLUMES,
+    /** The answer to the first request of a stream for which the server has no room. Is empty. */
+    BUSY,
     /**
      * Sent on receipt of any request but READ and RELEASE, and periodically while working. Its
      * payload is padding.

@@ -243,15 +243,14 @@ public final class Reachability {
   }
 
   private void refreshHost(DeviceId host, HostState state) {
-    try {
-      IdleTimeout timeout = pool.createRefusalTimeout(host, ReadDeadline.startNow());
-      ConnectionPool.Response response =
-          pool.send(PeerRequest.ofReportVolumes(), timeout, () -> {});
-      pool.releaseConnection(response.connection());
-      state.report = VolumeReport.decode(response.result());
-      state.reportNanos = System.nanoTime();
-    } catch (IOException | HometreeException e) {
-      LOG.debug("cannot get the volume report of device {}: {}", host, e.toString());
+    if (state.unansweredSinceNanos != null) {
+      peers.sendPing(host); // Another route may answer.
     }
+    peers.requestVolumeReport(
+        host,
+        report -> {
+          state.report = report;
+          state.reportNanos = System.nanoTime();
+        });
   }
 }

@@ -70,18 +70,14 @@ final class ServerSession {
   }
 
   /**
-   * Answers requests until the stream ends or violates the protocol. Every device that lists keeps
-   * a stream for volume reports, so only requests that may wait for a disk take a platform thread.
+   * Answers requests until the stream ends or violates the protocol. A request may wait for a disk, and
+   * takes a platform thread. An idle stream takes none.
    */
   void run() {
     try {
       while (channel.awaitFrame(Protocol.IDLE_TIMEOUT)) {
         Header header = readHeader();
-        if (header.type() == FrameType.REPORT_VOLUMES && openFile == null) {
-          answerRequest(header);
-        } else {
-          SystemTaskRunner.runBlocking(() -> answerUntilPause(header));
-        }
+        SystemTaskRunner.runBlocking(() -> answerUntilPause(header));
       }
     } catch (ProtocolException | HometreeException e) {
       LOG.warn("closing a content stream from device {}: {}", device, e.getMessage());
@@ -210,7 +206,6 @@ final class ServerSession {
               Protocol.decodeKey(request),
               request.readByte() == 0 ? ThumbnailSize.THUMBNAIL : ThumbnailSize.PREVIEW);
       case BACKUP_QUERY -> provider.getBackups().answerQuery(request.readBytes(), device);
-      case REPORT_VOLUMES -> provider.reportVolumes().encode();
       default -> throw new ProtocolException("frame type " + type + " is not a request");
     };
   }

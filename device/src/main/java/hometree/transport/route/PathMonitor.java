@@ -98,8 +98,8 @@ public final class PathMonitor {
    */
   public void handleProbe(DeviceId neighbor, PathProbe probe) {
     List<DeviceId> path = probe.path();
-    int index = path.indexOf(localDevice);
-    if (index < 1 || !path.get(index - 1).equals(neighbor)) {
+    List<DeviceId> remaining = Route.findRemainingPath(path, neighbor, localDevice);
+    if (remaining == null) {
       return;
     }
     if (probe.keepsLinksAlive()) {
@@ -107,11 +107,11 @@ public final class PathMonitor {
     }
     if (PathProbe.TRIAL.contains(probe.kind())
         && router.isReachable(probe.getProber())
-        && (index + 1 == path.size() || router.isReachable(probe.getTarget()))) {
+        && (remaining.isEmpty() || router.isReachable(probe.getTarget()))) {
       recordTrial(probe);
     }
-    if (index + 1 < path.size()) {
-      forwardProbe(path.get(index + 1), probe);
+    if (!remaining.isEmpty()) {
+      forwardProbe(remaining.getFirst(), probe);
     } else if (!probe.isReply()) {
       answerPing(probe).forEach(reply -> forwardProbe(neighbor, reply));
     } else if (recordReply(probe)) {

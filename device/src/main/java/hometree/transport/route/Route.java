@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A way to carry a TLS connection to a device. Whoever forwards it sees only ciphertext, and the
@@ -30,6 +31,18 @@ public sealed interface Route {
       path.addAll(1, chain.members());
     }
     return path;
+  }
+
+  /**
+   * Returns the devices of {@code path} after {@code receiver}, or null unless {@code sender} is
+   * the one before it.
+   */
+  static @Nullable List<DeviceId> findRemainingPath(
+      List<DeviceId> path, DeviceId sender, DeviceId receiver) {
+    int index = path.indexOf(receiver);
+    return index >= 1 && path.get(index - 1).equals(sender)
+        ? path.subList(index + 1, path.size())
+        : null;
   }
 
   /** A TCP connection between the two devices, whichever of them dials. */

@@ -3,6 +3,7 @@ package hometree.transport.route;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
+import hometree.content.VolumeReport;
 import hometree.model.DeviceId;
 import hometree.transport.address.Address;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ public sealed interface RouteMessage {
   int PROBE_TYPE = 0xf2;
   int PUNCH_REQUEST_TYPE = 0xf3;
   int PUNCH_ADDRESS_TYPE = 0xf4;
+  int VOLUME_QUERY_TYPE = 0xf5;
 
   /** The limit for a path, both ends included. */
   int MAX_PATH_LENGTH = 32;
@@ -116,6 +118,34 @@ public sealed interface RouteMessage {
   }
 
   /**
+   * A request for a {@link VolumeReport}, or the reply, which each device of {@code path} passes to
+   * the next.
+   *
+   * @param sentNanos the clock of the request's sender
+   * @param report null in a request
+   */
+  record VolumeQuery(List<DeviceId> path, long sentNanos, @Nullable VolumeReport report)
+      implements RouteMessage {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .writeByte(VOLUME_QUERY_TYPE)
+          .writeList(path, ByteWriter::writeDeviceId)
+          .writeLong(sentNanos)
+          .writeBytes(report == null ? new byte[0] : report.encode())
+          .toByteArray();
+    }
+
+    private static VolumeQuery read(ByteReader reader) {
+      List<DeviceId> path = readDevices(reader, MAX_PATH_LENGTH);
+      long sentNanos = reader.readLong();
+      byte[] report = reader.readBytes();
+      return new VolumeQuery(
+          path, sentNanos, report.length == 0 ? null : VolumeReport.decode(report));
+    }
+  }
+
+  /**
    * Returns null if {@code frame} has another type.
    *
    * @throws MalformedDataException if it has one of these types and is invalid
@@ -134,6 +164,7 @@ public sealed interface RouteMessage {
           case PROBE_TYPE ->
               new Probe(
                   readDevices(reader, MAX_PATH_LENGTH), reader.readBoolean(), reader.readLong());
+          case VOLUME_QUERY_TYPE -> VolumeQuery.read(reader);
           default -> null;
         };
     if (message != null) {

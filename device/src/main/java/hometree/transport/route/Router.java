@@ -140,13 +140,13 @@ public final class Router {
    */
   public synchronized void handleProbe(DeviceId neighbor, Probe probe) {
     List<DeviceId> path = probe.path();
-    int index = path.indexOf(localDevice);
-    if (index < 1 || !path.get(index - 1).equals(neighbor)) {
+    List<DeviceId> remaining = Route.findRemainingPath(path, neighbor, localDevice);
+    if (remaining == null) {
       return;
     }
-    if (index + 1 < path.size()) {
-      if (links.containsKey(path.get(index + 1))) {
-        network.sendMessage(path.get(index + 1), probe);
+    if (!remaining.isEmpty()) {
+      if (links.containsKey(remaining.getFirst())) {
+        network.sendMessage(remaining.getFirst(), probe);
       }
     } else if (!probe.isReply()) {
       network.sendMessage(neighbor, new Probe(path.reversed(), true, probe.sentNanos()));
