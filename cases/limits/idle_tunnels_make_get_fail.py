@@ -3,12 +3,9 @@
 Trigger: `get` of 400 small files from each of four devices, one after the other, at a round trip of 300 ms. The NAS
 has a heap of 256 MB, as by default with 1 GB of memory. `--control` gives it 1 GB of heap.
 
-Cause (inferred from the code and from the number of connections): ConnectionPool keeps 48 idle streams for each owner
-for 110 s, and each holds one of the forwarder's 128 StreamServer.tunnelPermits. Unlike ContentServer, the forwarder
-evicts no idle one, and the reader reports a refused tunnel as an unreachable owner.
+Cause: the reader kept 48 idle streams for each owner for 110 s, and each held one of the forwarder's 128 tunnels. The
+forwarder evicted no idle one, and the reader reported a refused tunnel as an unreachable owner.
 """
-# Expected failure: expected 400 files of
-# Attempts: 4
 
 import os
 

@@ -1,15 +1,12 @@
 """A connected owner's saturation slows a read and never fails it (CON3, P2).
 
 Trigger: 400 reads of different files are in progress at once, which is within the reading device's limits, and their
-owner is a small device with a heap of 256 MB. Some get 503 owner_unreachable, or end short of their length. The
+owner is a small device with a heap of 256 MB. Some got 503 owner_unreachable, or ended short of their length. The
 control's owner has a heap of 2 GB, and so accepts 1,024 streams instead of 128.
 
-Cause (confirmed by the control): at MAX_STREAM_COUNT, ContentServer.tryAddSession closes a stream that is between two
-requests, or the new one. The reader has no limit of its own and reconnects at once, which closes another, and
-SearchPolicy takes three closed streams for an unreachable owner.
+Cause: at its limit, the owner closed a stream that was between two requests, or the new one. The reader reconnected at
+once, which closed another, and took three closed streams for an unreachable owner.
 """
-# Expected failure: expected 400 complete reads from a connected owner
-# Attempts: 4
 
 import collections
 import http.client

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadDeadline {
   /** The least time in which a reachable device is expected to answer. */
-  public static final Duration MIN_ANSWER_TIME =
+  private static final Duration MIN_ANSWER_TIME =
       Protocol.REFUSAL_TIMEOUT.minus(Protocol.SILENCE_TIMEOUT);
 
   /** The latest instant of a refusal that the holders delay. It leaves 0.4 s of P2's 3 s. */
-  public static final Duration MAX_HOLDER_TIME = Duration.ofMillis(2600);
+  private static final Duration MAX_HOLDER_TIME = Duration.ofMillis(2600);
 
   private static final Duration REROUTING_TIME = Duration.ofMillis(700);
 

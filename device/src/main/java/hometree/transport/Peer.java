@@ -130,12 +130,16 @@ final class Peer {
 
   /**
    * Reports the failure of a dial that began at {@code startNanos}. Unless another has succeeded
-   * since, the next one races all routes, and the device is not dialable if this one did.
+   * since, the next one races all routes, and the device is not dialable if this one did and no
+   * open stream has received anything meanwhile: those streams may fill a forwarder or a relay.
    */
-  void recordDialFailure(long startNanos, boolean hasRacedAllRoutes) {
+  synchronized void recordDialFailure(long startNanos, boolean hasRacedAllRoutes) {
     if (dialedNanos - startNanos < 0) {
       provenRoute = null;
-      if (hasRacedAllRoutes) {
+      if (hasRacedAllRoutes
+          && streams.stream()
+              .noneMatch(
+                  open -> !open.isClosed() && open.getSocket().hasReceivedSince(startNanos))) {
         clearDialable();
       }
     }

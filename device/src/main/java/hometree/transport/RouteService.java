@@ -353,7 +353,8 @@ final class RouteService implements RelayPool.Listener {
   private void dialLink(Peer peer, Hello.Purpose purpose, ConnectionRace.Attempt attempt)
       throws IOException {
     SocketRegistry scope = sockets.createChild();
-    var timeout = SilenceTimer.startTimer(threads, Acceptor.HANDSHAKE_TIMEOUT, () -> scope.setEnabled(false));
+    var timeout =
+        SilenceTimer.startTimer(threads, Acceptor.HANDSHAKE_TIMEOUT, () -> scope.setEnabled(false));
     try {
       links.establishLink(peer, attempt.connect(scope), purpose);
     } catch (IOException e) {

@@ -35,7 +35,8 @@ final class StreamServer {
   private final Consumer<MeteredSocket> tunnelServer;
 
   /** A tunnel takes two virtual threads and the buffers of two connections. */
-  private final Semaphore tunnelPermits = new Semaphore(ContentServer.MAX_STREAM_COUNT);
+  private final TunnelLimiter memberTunnels =
+      new TunnelLimiter(ContentServer.MAX_STREAM_COUNT, System::nanoTime);
 
   /** Separate, so that non-members cannot take the tunnels of members. */
   private final Semaphore joinPermits = new Semaphore(MAX_FORWARDED_JOIN_COUNT);
@@ -73,7 +74,10 @@ final class StreamServer {
           Route route = new Route.Chain(List.of(connection.getDevice()), 2);
           tunnelServer.accept(new TunnelSocket(connection, route));
         } else {
-          forwardTunnel(connection, request.path(), tunnelPermits);
+          try (TunnelLimiter.Permit permit =
+              memberTunnels.acquirePermit(Acceptor.HANDSHAKE_TIMEOUT, connection::close)) {
+            forwardTunnel(connection, request.path(), permit::recordActivity);
+          }
         }
       }
     }
@@ -96,33 +100,37 @@ final class StreamServer {
       if (routes.getFirst() instanceof Route.Chain chain) {
         path.addAll(0, chain.members());
       }
-      forwardTunnel(connection, path, joinPermits);
+      if (!joinPermits.tryAcquire()) {
+        throw new IOException("this device has reached its limit of forwarded joins");
+      }
+      try {
+        forwardTunnel(connection, path, () -> {});
+      } finally {
+        joinPermits.release();
+      }
     }
   }
 
-  private void forwardTunnel(Connection inbound, List<DeviceId> path, Semaphore permits)
+  private void forwardTunnel(Connection inbound, List<DeviceId> path, Runnable activityListener)
       throws IOException {
-    if (!permits.tryAcquire()) {
-      throw new IOException("this device has reached its limit of tunnels");
-    }
     try (Connection outbound = dialer.openTunnel(path, Acceptor.HANDSHAKE_TIMEOUT)) {
       // Both threads can be blocked on the other connection when one is closed.
       inbound.getSocket().addCloseListener(_ -> outbound.close());
       outbound.getSocket().addCloseListener(_ -> inbound.close());
-      executor.execute(() -> copyBytes(outbound, inbound));
-      copyBytes(inbound, outbound);
-    } finally {
-      permits.release();
+      executor.execute(() -> copyBytes(outbound, inbound, activityListener));
+      activityListener.run();
+      copyBytes(inbound, outbound, activityListener);
     }
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields does leave its carrier.
-  private static void copyBytes(Connection source, Connection target) {
+  private static void copyBytes(Connection source, Connection target, Runnable activityListener) {
     try (source;
         target) {
       byte[] buffer = new byte[TUNNEL_BUFFER_BYTES];
       for (int count; (count = source.getInput().read(buffer)) >= 0; ) {
         target.getOutput().write(buffer, 0, count);
+        activityListener.run();
         if (count == buffer.length) {
           Thread.yield(); // A tunnel that never waits would keep its carrier from the links.
         }

@@ -78,7 +78,8 @@ final class VolumeQueries {
       neighbor.sendMessage(
           new VolumeQuery(query.path().reversed(), query.sentNanos(), localReport.get()));
     } catch (HometreeException e) {
-      LOG.debug("cannot report the volumes to device {}: {}", query.path().getFirst(), e.toString());
+      LOG.debug(
+          "cannot report the volumes to device {}: {}", query.path().getFirst(), e.toString());
     }
   }
 }

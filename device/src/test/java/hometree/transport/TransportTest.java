@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.codec.ByteWriter;
 import hometree.content.ContentStream;
+import hometree.content.VolumeReport;
 import hometree.model.DeviceId;
+import hometree.model.Id;
 import hometree.runtime.TaskGroup;
 import hometree.store.MemoryKeyValueStore;
 import hometree.transport.address.Address;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,32 @@ class TransportTest {
     waitUntil(
         "the sender has counted them",
         () -> first.transport.getPeerState(second.id).sentBytes() > largest.length);
+  }
+
+  @Test
+  void volumeReportCrossesAChainOfLinks() {
+    TestEndpoint middle = addEndpoint();
+    for (TestEndpoint end : List.of(first, second)) {
+      end.transport.setMembership(
+          new Membership(
+              Map.of(
+                  first.id,
+                  List.of(),
+                  second.id,
+                  List.of(),
+                  middle.id,
+                  middle.transport.getAddresses()),
+              Set.of()));
+    }
+    middle.setMembers(first, middle, second);
+    endpoints.forEach(TestEndpoint::start);
+    second.volumeReport = new VolumeReport(List.of(new Id(1, 2)), List.of());
+    waitUntil("a route", () -> first.transport.isReachable(second.id));
+
+    CompletableFuture<VolumeReport> report = new CompletableFuture<>();
+    first.transport.requestVolumeReport(second.id, report::complete);
+    assertThat(report).succeedsWithin(TIMEOUT).isEqualTo(second.volumeReport);
+    assertThat(first.transport.getPeerState(second.id).sentBytes()).isZero();
   }
 
   @Test

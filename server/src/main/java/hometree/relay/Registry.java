@@ -6,12 +6,15 @@ import hometree.transport.relay.RelayMessage;
 import hometree.transport.relay.Ticket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Registry {
   private static final Duration BURST = Duration.ofMillis(100);
+
+  /** A link carries a probe at least every 25 s, so only a reader's spare stream is this idle. */
+  static final Duration MIN_EVICTED_IDLE_TIME = Duration.ofSeconds(35);
 
   /** A device's control connection. No method may block or call the registry. */
   interface Control {
@@ -71,12 +77,14 @@ final class Registry {
 
   private final RelayLimits limits;
   private final RelayMetrics metrics;
+  private final LongSupplier nanoClock;
   private final Map<String, Household> households = new HashMap<>();
   private final Map<Long, Device> devicesByHandle = new HashMap<>();
   private final Map<RelayToken, Splice> waitingSplices = new HashMap<>();
   private int streamCount;
 
-  Registry(RelayLimits limits, RelayMetrics metrics) {
+  Registry(RelayLimits limits, RelayMetrics metrics, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.limits = limits;
     this.metrics = metrics;
   }
@@ -214,7 +222,7 @@ final class Registry {
   private Household createHousehold(String tokenFingerprint) {
     return new Household(
         tokenFingerprint,
-        new RateLimiter(limits.householdBytesPerSecond(), BURST, System.nanoTime()));
+        new RateLimiter(limits.householdBytesPerSecond(), BURST, nanoClock.getAsLong()));
   }
 
   private @Nullable Splice startSplice(Ticket.Caller ticket) {
@@ -228,8 +236,9 @@ final class Registry {
       return null;
     }
     Household household = caller.household;
-    if (household.streamCount >= limits.householdStreamCount()
-        || streamCount >= limits.streamCount()) {
+    if ((household.streamCount >= limits.householdStreamCount()
+            || streamCount >= limits.streamCount())
+        && !tryEvictIdleStream(household)) {
       metrics.recordRefusal(Refusal.STREAM_LIMIT);
       return null;
     }
@@ -243,6 +252,18 @@ final class Registry {
     waitingSplices.put(secret, splice);
     callee.control.sendMessage(new RelayMessage.Call(caller.id, secret));
     return splice;
+  }
+
+  /** The evicted stream counts until its connections have closed, a moment later. */
+  private boolean tryEvictIdleStream(Household household) {
+    long nowNanos = nanoClock.getAsLong();
+    Optional<Splice> idlest =
+        household.devices.values().stream()
+            .flatMap(device -> device.splices.stream())
+            .filter(splice -> splice.getIdleNanos(nowNanos) >= MIN_EVICTED_IDLE_TIME.toNanos())
+            .max(Comparator.comparingLong(splice -> splice.getIdleNanos(nowNanos)));
+    idlest.ifPresent(Splice::close);
+    return idlest.isPresent();
   }
 
   private synchronized void removeSplice(

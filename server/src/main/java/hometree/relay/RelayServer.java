@@ -74,7 +74,7 @@ public final class RelayServer implements AutoCloseable {
     this.home = home;
     tls = new RelayTls(home.getKey());
     tlsQuota = new HandshakeQuota(limits.getHandshakeCount());
-    registry = new Registry(limits, metrics);
+    registry = new Registry(limits, metrics, System::nanoTime);
     loops =
         new MultiThreadIoEventLoopGroup(
             NettyRuntime.availableProcessors(), NioIoHandler.newFactory());

@@ -36,6 +36,7 @@ final class Splice {
   private final List<End> ends = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isJoined = new AtomicBoolean();
   private volatile boolean isClosed;
+  private volatile long activeNanos = System.nanoTime();
 
   /** {@code endListener} runs at least once, when no connection of the splice is open any more. */
   Splice(RateLimiter rate, RelayMetrics metrics, Consumer<Splice> endListener) {
@@ -67,6 +68,11 @@ final class Splice {
               RelayServer.HANDSHAKE_TIMEOUT.toNanos(),
               TimeUnit.NANOSECONDS);
     }
+  }
+
+  /** Returns for how long it has forwarded nothing, or -1 once it is closed. */
+  long getIdleNanos(long nowNanos) {
+    return isClosed ? -1 : nowNanos - activeNanos;
   }
 
   void close() {
@@ -178,7 +184,8 @@ final class Splice {
     private void forwardBuffer(ByteBuf buffer, End target) {
       int byteCount = buffer.readableBytes();
       target.channel.writeAndFlush(buffer, target.channel.voidPromise());
-      long delayNanos = rate.consume(byteCount, System.nanoTime());
+      activeNanos = System.nanoTime();
+      long delayNanos = rate.consume(byteCount, activeNanos);
       metrics.recordForwarding(byteCount, delayNanos);
       if (delayNanos > 0 && !isThrottled) {
         isThrottled = true;

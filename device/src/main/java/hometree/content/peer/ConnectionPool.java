@@ -2,21 +2,21 @@ package hometree.content.peer;
 
 import hometree.content.ContentPeers;
 import hometree.content.ContentStream;
-import hometree.content.Deadline;
 import hometree.content.ReadDeadline;
 import hometree.content.cache.ChunkRun;
+import hometree.content.peer.Attempt.Stage;
 import hometree.model.DeviceId;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.runtime.SystemTaskRunner;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends requests to devices, reusing idle streams to save their handshakes. Thread-safe. */
+/**
+ * Sends requests to devices, reusing idle streams to save their handshakes. A request for which a
+ * device has no room waits. Thread-safe.
+ */
 public final class ConnectionPool implements AutoCloseable {
   /**
    * A result, and the connection that the caller must pass to {@link #releaseConnection}.
@@ -35,22 +38,13 @@ public final class ConnectionPool implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Response(PeerConnection connection, byte[] result, @Nullable ChunkRun firstRun) {}
 
-  private record IdleConnection(PeerConnection connection, Deadline expiry) {}
-
-  /**
-   * A copy of many small files over a long path uses this many, and a new one takes three round
-   * trips.
-   */
-  private static final int MAX_IDLE_PER_DEVICE = 48;
-
-  private static final Duration IDLE_LIFETIME = Protocol.IDLE_TIMEOUT.minusSeconds(10);
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
 
   private final ContentPeers peers;
   private final ContentThrottle throttle;
-  private final Map<DeviceId, Deque<IdleConnection>> idleConnections = new HashMap<>();
-  private boolean closed;
+  private final Map<DeviceId, StreamQueue> queues = new ConcurrentHashMap<>();
+  private volatile boolean closed;
 
   public ConnectionPool(ContentPeers peers, ContentThrottle throttle) {
     this.peers = peers;
@@ -82,47 +76,70 @@ public final class ConnectionPool implements AutoCloseable {
             .isExceeded();
   }
 
-  /**
-   * Sends {@code request} to the device of {@code timeout}, and keeps the connection for the
-   * caller.
-   *
-   * @param onReceipt runs when the device confirms that it has the request
-   */
-  Response send(PeerRequest request, IdleTimeout timeout, Runnable onReceipt) throws IOException {
-    DeviceId device = timeout.device();
-    if (!isReachable(device)) {
-      throw new ConnectException("device " + device + " is not connected");
-    }
-    for (PeerConnection idle = takeIdle(device); idle != null; idle = takeIdle(device)) {
-      if (idle.isSuperseded()) {
-        idle.close();
-        continue;
-      }
+  /** Sends {@code request} to the device of {@code attempt}, and keeps the connection. */
+  Response send(PeerRequest request, Attempt attempt) throws IOException {
+    DeviceId device = attempt.getDevice();
+    StreamQueue queue = getQueue(device);
+    for (boolean isRepeated = false; ; isRepeated = true) {
+      requireReachable(device);
+      PeerConnection idle = queue.awaitTurn(isRepeated, () -> checkQueuedAttempt(request, attempt));
+      attempt.setStage(Stage.SENT);
       try {
-        return sendOn(idle, request, timeout, onReceipt);
-      } catch (SocketTimeoutException e) {
-        throw e;
+        if (idle == null) {
+          PeerConnection opened = openConnection(attempt.getTimeout(), queue);
+          return sendOn(opened, request, attempt, queue::recordAdmission);
+        }
+        if (!idle.isSuperseded()) {
+          return sendOn(idle, request, attempt, () -> {});
+        }
+        idle.close();
+      } catch (ServerBusyException e) {
+        queue.recordSaturation();
       } catch (IOException e) {
+        if (idle == null || e instanceof SocketTimeoutException) {
+          throw e;
+        }
         LOG.debug("an idle stream to device {} had been closed: {}", device, e.toString());
       }
     }
-    return sendOn(openConnection(timeout), request, timeout, onReceipt);
   }
 
   void releaseConnection(PeerConnection connection) {
-    if (!connection.releaseFile() || !addIdle(connection)) {
+    if (!connection.releaseFile() || !getQueue(connection.getDevice()).offerIdle(connection)) {
       connection.close();
+    } else if (closed) {
+      closeIdle(connection.getDevice());
     }
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
     closed = true;
-    idleConnections.keySet().forEach(this::closeIdle);
+    queues.values().forEach(StreamQueue::closeIdle);
+  }
+
+  private void requireReachable(DeviceId device) throws ConnectException {
+    if (!isReachable(device)) {
+      throw new ConnectException("device " + device + " is not connected");
+    }
+  }
+
+  private void checkQueuedAttempt(PeerRequest request, Attempt attempt) throws IOException {
+    attempt.setStage(Stage.QUEUED);
+    if (attempt.isCancelled() || closed) {
+      throw new InterruptedIOException("the request is no longer needed");
+    }
+    if (request.deadline().hasPassed()) {
+      throw new HometreeException(
+          ErrorCode.OWNER_UNREACHABLE,
+          "other reads have taken all of its streams for too long; read fewer files at once");
+    }
+    requireReachable(attempt.getDevice());
+    attempt.getTimeout().checkDevice();
   }
 
   /** Dials on another thread, so that this one can watch the device meanwhile. */
-  private PeerConnection openConnection(IdleTimeout timeout) throws IOException {
+  private PeerConnection openConnection(IdleTimeout timeout, StreamQueue queue) throws IOException {
     DeviceId device = timeout.device();
     CompletableFuture<PeerConnection> opened = new CompletableFuture<>();
     SystemTaskRunner.NETWORK_EXECUTOR.execute(() -> {
@@ -138,6 +155,8 @@ public final class ConnectionPool implements AutoCloseable {
     } catch (IOException e) {
       var _ = opened.thenAccept(this::releaseConnection);
       throw e;
+    } finally {
+      queue.endDial();
     }
   }
 
@@ -158,38 +177,27 @@ public final class ConnectionPool implements AutoCloseable {
   }
 
   private Response sendOn(
-      PeerConnection connection, PeerRequest request, IdleTimeout timeout, Runnable onReceipt)
+      PeerConnection connection, PeerRequest request, Attempt attempt, Runnable onReceipt)
       throws IOException {
+    Runnable recordReceipt =
+        () -> {
+          attempt.setStage(Stage.RECEIVED);
+          onReceipt.run();
+        };
     try {
-      return new Response(connection, connection.call(request, timeout, onReceipt), null);
+      return new Response(
+          connection, connection.call(request, attempt.getTimeout(), recordReceipt), null);
     } catch (IOException | RuntimeException e) {
       releaseConnection(connection);
       throw e;
     }
   }
 
-  synchronized void closeIdle(DeviceId device) {
-    Deque<IdleConnection> queue = getIdleQueue(device);
-    queue.forEach(idle -> idle.connection().close());
-    queue.clear();
+  void closeIdle(DeviceId device) {
+    getQueue(device).closeIdle();
   }
 
-  private synchronized boolean addIdle(PeerConnection connection) {
-    Deque<IdleConnection> queue = getIdleQueue(connection.getDevice());
-    return !closed
-        && queue.size() < MAX_IDLE_PER_DEVICE
-        && queue.offerLast(new IdleConnection(connection, Deadline.after(IDLE_LIFETIME)));
-  }
-
-  private synchronized @Nullable PeerConnection takeIdle(DeviceId device) {
-    Deque<IdleConnection> queue = getIdleQueue(device);
-    while (!queue.isEmpty() && queue.getFirst().expiry().hasPassed()) {
-      queue.removeFirst().connection().close();
-    }
-    return queue.isEmpty() ? null : queue.removeLast().connection();
-  }
-
-  private Deque<IdleConnection> getIdleQueue(DeviceId device) {
-    return idleConnections.computeIfAbsent(device, _ -> new ArrayDeque<>());
+  private StreamQueue getQueue(DeviceId device) {
+    return queues.computeIfAbsent(device, _ -> new StreamQueue());
   }
 }

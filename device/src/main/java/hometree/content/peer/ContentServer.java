@@ -7,8 +7,11 @@ import hometree.runtime.LoadSignal;
 import hometree.runtime.ResourceBudget;
 import hometree.runtime.SystemTaskRunner;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ServerSession} for each inbound stream. Thread-safe. */
 public final class ContentServer implements AutoCloseable {
@@ -32,7 +35,9 @@ public final class ContentServer implements AutoCloseable {
     ServerSession session =
         new ServerSession(device, new FrameChannel(stream), provider, throttle, load);
     try (stream) {
-      if (tryAddSession(session) && !closed) {
+      if (!tryAddSession(session)) {
+        session.refuse();
+      } else if (!closed) {
         session.run();
       }
     } finally {
@@ -40,17 +45,12 @@ public final class ContentServer implements AutoCloseable {
     }
   }
 
-  /** At the limit, closes the stream that has been idle longest; its client reconnects to go on. */
+  /** At the limit, closes another stream, whose client reconnects to go on. */
   private boolean tryAddSession(ServerSession session) {
     ServerSession evicted = null;
     synchronized (this) {
       if (sessions.size() >= MAX_STREAM_COUNT) {
-        long nowNanos = System.nanoTime();
-        evicted =
-            sessions.stream()
-                .filter(other -> other.getIdleNanos(nowNanos) >= 0)
-                .max(Comparator.comparingLong(other -> other.getIdleNanos(nowNanos)))
-                .orElse(null);
+        evicted = findEvictable(session.getDevice());
         if (evicted == null) {
           return false;
         }
@@ -62,6 +62,26 @@ public final class ContentServer implements AutoCloseable {
       SystemTaskRunner.BLOCKING_EXECUTOR.execute(evicted::close);
     }
     return true;
+  }
+
+  /**
+   * Returns the stream that has been idle longest. One that is only between two requests must be of
+   * a device with more streams than {@code requester} will have, or each would evict the next.
+   */
+  private @Nullable ServerSession findEvictable(DeviceId requester) {
+    long nowNanos = System.nanoTime();
+    Map<DeviceId, Long> counts =
+        sessions.stream()
+            .collect(Collectors.groupingBy(ServerSession::getDevice, Collectors.counting()));
+    long requesterCount = counts.getOrDefault(requester, 0L) + 1;
+    return sessions.stream()
+        .filter(other ->
+            other.getIdleNanos(nowNanos)
+                >= (counts.getOrDefault(other.getDevice(), 0L) > requesterCount
+                    ? 0
+                    : ServerSession.MAX_PAUSE.toNanos()))
+        .max(Comparator.comparingLong(other -> other.getIdleNanos(nowNanos)))
+        .orElse(null);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -58,6 +59,12 @@ final class FrameChannel implements AutoCloseable {
     }
     input.reset();
     return true;
+  }
+
+  /** Reads until the stream ends, and fails once it has been silent for {@code timeout}. */
+  void discardInput(Duration timeout) throws IOException {
+    setReadTimeout(timeout);
+    input.transferTo(OutputStream.nullOutputStream());
   }
 
   Header readHeader(int maxLength) throws IOException {

@@ -27,6 +27,12 @@ public record IdleTimeout(
 
   static final Duration REPLY_ALLOWANCE = Duration.ofMillis(600);
 
+  /** How far stalls of this process extend {@code maxSilence}. A refusal stays within P2's 3 s. */
+  private static final Duration STALL_ALLOWANCE = Duration.ofMillis(800);
+
+  /** A process that has run for less than this may not have read the answer. */
+  private static final Duration MIN_RUNNING_TIME = Duration.ofMillis(500);
+
   /** The first byte of a stream takes up to four round trips; the others are slack. */
   private static final int ROUND_TRIPS_PER_STREAM = 6;
 
@@ -68,18 +74,11 @@ public record IdleTimeout(
         && elapsed.compareTo(replyAge.multipliedBy(ROUND_TRIPS_PER_STREAM)) < 0;
   }
 
-  /**
-   * Stalls of this process extend {@code limit}, but only as far as a refusal stays within P2's
-   * time, and until the process has run for long enough to read an answer.
-   */
   private boolean hasLasted(Duration age, Duration limit) {
     Duration waited = Collections.min(List.of(deadline.getElapsed(), age));
     Duration running = peers.subtractStalls(waited);
-    Duration extendedLimit =
-        Collections.min(
-            List.of(limit.plus(ReadDeadline.MIN_ANSWER_TIME), ReadDeadline.MAX_HOLDER_TIME));
     return running.compareTo(limit) >= 0
-        || (waited.compareTo(extendedLimit) >= 0
-            && running.compareTo(ReadDeadline.MIN_ANSWER_TIME) >= 0);
+        || (waited.compareTo(maxSilence.plus(STALL_ALLOWANCE)) >= 0
+            && running.compareTo(MIN_RUNNING_TIME) >= 0);
   }
 }

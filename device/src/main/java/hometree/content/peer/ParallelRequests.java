@@ -25,7 +25,6 @@ final class ParallelRequests implements AutoCloseable {
   private final ConnectionPool pool;
   private final List<Outcome> pendingOutcomes = new ArrayList<>();
   private final BlockingQueue<Outcome> completedOutcomes = new LinkedBlockingQueue<>();
-  private volatile boolean isClosed;
 
   ParallelRequests(ConnectionPool pool) {
     this.pool = pool;
@@ -36,11 +35,13 @@ final class ParallelRequests implements AutoCloseable {
     pendingOutcomes.add(outcome);
     SystemTaskRunner.BLOCKING_EXECUTOR.execute(() -> {
       try {
-        Response response =
-            pool.send(request, attempt.getTimeout(), () -> attempt.setStage(Stage.RECEIVED));
+        Response response = pool.send(request, attempt);
         outcome
             .response()
-            .complete(chunk == null || isClosed ? response : addChunk(response, chunk, attempt));
+            .complete(
+                chunk == null || attempt.isCancelled()
+                    ? response
+                    : addChunk(response, chunk, attempt));
       } catch (IOException | RuntimeException | Error e) {
         outcome.response().completeExceptionally(e);
       }
@@ -62,8 +63,8 @@ final class ParallelRequests implements AutoCloseable {
   /** Releases the connection of each pending attempt once it has one. */
   @Override
   public void close() {
-    isClosed = true;
     for (Outcome outcome : pendingOutcomes) {
+      outcome.attempt().cancel();
       var _ = outcome.response().thenAccept(late -> pool.releaseConnection(late.connection()));
     }
   }

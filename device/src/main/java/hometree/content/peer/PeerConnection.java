@@ -82,6 +82,9 @@ final class PeerConnection implements AutoCloseable {
     channel.flush();
     Header receipt = channel.readHeader(Protocol.MAX_RESPONSE_BYTES);
     timeout.recordReply(sentNanos);
+    if (receipt.type() == FrameType.BUSY) {
+      throw new ServerBusyException();
+    }
     onReceipt.run();
     roundTripNanos = peers.updateRoundTrip(device, System.nanoTime() - sentNanos);
     Header header = awaitAnswer(skipHeartbeat(receipt), timeout, request.deadline());

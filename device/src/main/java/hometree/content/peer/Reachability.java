@@ -3,7 +3,6 @@ package hometree.content.peer;
 import hometree.content.Availability;
 import hometree.content.ContentPeers;
 import hometree.content.ListedFile;
-import hometree.content.ReadDeadline;
 import hometree.content.Sources;
 import hometree.content.VolumeReport;
 import hometree.content.cache.ContentKey;
@@ -22,7 +21,6 @@ import hometree.runtime.SystemTaskRunner;
 import hometree.scan.read.LocalFiles;
 import hometree.scan.status.ScanProgress;
 import hometree.tree.copies.BackupCopies;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -33,14 +31,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Knows which devices and volumes are reachable, and explains those that are not. Thread-safe. */
 public final class Reachability {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MAX_PROGRESS_AGE = Duration.ofSeconds(10);
-  private static final Logger LOG = LoggerFactory.getLogger(Reachability.class);
 
   /** What a host last said about its volumes. Unplugging a drive writes no record. */
   private static final class HostState {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides whom a read asks, and when it is refused. It uses no socket, thread or system clock, and
@@ -164,6 +165,10 @@ final class SearchPolicy {
   }
 
   private void askOwnerIfDue(Actions actions) {
+    if (hasOwnerAttempt(attempt -> attempt.getStage() == Stage.QUEUED)) {
+      ownerAttemptTime = deadline.getElapsed();
+      return;
+    }
     boolean isHedge = hasPendingAttempt(owner);
     if (getAge(ownerAttemptTime).compareTo(getOwnerAttemptInterval(isHedge)) < 0
         || hasOwnersReceipt()) {
@@ -254,8 +259,12 @@ final class SearchPolicy {
   }
 
   private boolean hasOwnersReceipt() {
+    return hasOwnerAttempt(Attempt::hasReceipt);
+  }
+
+  private boolean hasOwnerAttempt(Predicate<Attempt> condition) {
     return pendingAttempts.stream()
-        .anyMatch(attempt -> attempt.getDevice().equals(owner) && attempt.getStage() != Stage.SENT);
+        .anyMatch(attempt -> attempt.getDevice().equals(owner) && condition.test(attempt));
   }
 
   private boolean hasPendingAttempt(DeviceId device) {

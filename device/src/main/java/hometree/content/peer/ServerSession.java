@@ -37,7 +37,9 @@ final class ServerSession {
   private static final int HEARTBEATS_PER_PADDING = 10;
 
   /** How long a platform thread waits for the next request. */
-  private static final Duration MAX_PAUSE = Duration.ofSeconds(1);
+  static final Duration MAX_PAUSE = Duration.ofSeconds(1);
+
+  private static final Duration REFUSAL_LINGER = Duration.ofSeconds(10);
 
   private record OpenFile(ContentKey key, ChunkReader reader) {}
 
@@ -70,8 +72,8 @@ final class ServerSession {
   }
 
   /**
-   * Answers requests until the stream ends or violates the protocol. A request may wait for a disk, and
-   * takes a platform thread. An idle stream takes none.
+   * Answers requests until the stream ends or violates the protocol. A request may wait for a disk,
+   * and takes a platform thread. An idle stream takes none.
    */
   void run() {
     try {
@@ -90,6 +92,20 @@ final class ServerSession {
       }
       markIdle();
     }
+  }
+
+  /** Tells the client to wait. Closing before the client does could discard that with a reset. */
+  void refuse() {
+    try {
+      sendFrame(FrameType.BUSY, new byte[0]);
+      channel.discardInput(REFUSAL_LINGER);
+    } catch (IOException e) {
+      LOG.debug("a refused content stream from device {} ended: {}", device, e.toString());
+    }
+  }
+
+  DeviceId getDevice() {
+    return device;
   }
 
   private void answerUntilPause(Header first) throws IOException {

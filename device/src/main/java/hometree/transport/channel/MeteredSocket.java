@@ -81,7 +81,7 @@ public sealed class MeteredSocket extends Socket permits TunnelSocket {
     return receivedBytes.get();
   }
 
-  boolean hasReceivedSince(long startNanos) {
+  public boolean hasReceivedSince(long startNanos) {
     return receivedBytes.get() > 0 && lastReadNanos - startNanos >= 0;
   }
 

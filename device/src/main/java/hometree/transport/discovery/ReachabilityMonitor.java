@@ -69,7 +69,10 @@ public final class ReachabilityMonitor {
    * @param wallClockMillis unlike {@code monotonicNanos}, it advances during a suspend
    */
   public ReachabilityMonitor(
-      Network network, Predicate<Address> probeSender, LongSupplier wallClockMillis, LongSupplier monotonicNanos) {
+      Network network,
+      Predicate<Address> probeSender,
+      LongSupplier wallClockMillis,
+      LongSupplier monotonicNanos) {
     this.monotonicNanos = monotonicNanos;
     this.network = network;
     this.probeSender = probeSender;

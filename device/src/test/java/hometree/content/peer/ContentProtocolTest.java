@@ -62,8 +62,9 @@ class ContentProtocolTest extends ContentTestBase {
           () ->
               pool.send(
                   PeerRequest.ofOpenExact(future, Deadline.after(Protocol.BUSY_TIMEOUT)),
-                  pool.createRefusalTimeout(nas.replica.getDeviceId(), ReadDeadline.startNow()),
-                  () -> {}),
+                  new Attempt(
+                      pool.createRefusalTimeout(nas.replica.getDeviceId(), ReadDeadline.startNow()),
+                      /* isHedge= */ false)),
           ErrorCode.OWNER_UNREACHABLE,
           "not yet caught up");
     }

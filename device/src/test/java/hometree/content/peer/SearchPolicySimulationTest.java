@@ -76,6 +76,9 @@ class SearchPolicySimulationTest {
     boolean isServed;
     int ownerAttemptCount;
 
+    /** The share of the time in which the reader's process runs. */
+    int runningPercent = 100;
+
     /** For each phase {@link Phase#RESETTING}, its first reset. Until then the owner seems slow. */
     final Map<Long, Long> firstResetMillis = new HashMap<>();
 
@@ -205,14 +208,19 @@ class SearchPolicySimulationTest {
       events.add(new Event(nowMillis + delayMillis, action));
     }
 
+    private Duration subtractStalls(Duration age) {
+      return age.multipliedBy(runningPercent).dividedBy(100);
+    }
+
     private ContentPeers createPeers() {
       InvocationHandler handler =
-          (_, method, _) -> {
+          (_, method, arguments) -> {
             Phase phase = getPhase();
             boolean isSilent = phase == Phase.KILLED || phase == Phase.SILENT;
             Duration age = Duration.ofMillis(getPhaseAgeMillis());
             return switch (method.getName()) {
               case "isReachable" -> phase != Phase.KILLED;
+              case "subtractStalls" -> subtractStalls((Duration) arguments[0]);
               case "getSilence" -> isSilent ? age : Duration.ZERO;
               case "getReplyAge" -> isSilent || phase == Phase.ONE_WAY ? age : Duration.ZERO;
               case "getPathState" ->
@@ -261,6 +269,29 @@ class SearchPolicySimulationTest {
       }
     }
     assertThat(refusalCount).isBetween(SEED_COUNT / 10, SEED_COUNT * 9 / 10);
+  }
+
+  @Test
+  void starvedReaderRefusesAnOwnerThatIsGoneWithinThePromisedTime() {
+    for (int seed = 0; seed < SEED_COUNT / 10; seed++) {
+      Read read = new Read(seed);
+      read.runningPercent = 25 + read.random.nextInt(75);
+      read.phases.put(0L, read.random.nextBoolean() ? Phase.SILENT : Phase.ONE_WAY);
+      read.holders.add(pickValue(read.random, Holder.values()));
+      read.runSearch();
+      assertThat(read.nowMillis).as("seed %d", seed).isLessThan(PROMISED_MILLIS);
+      assertThat(read.isServed).as("seed %d", seed).isEqualTo(read.holders.contains(Holder.SERVES));
+    }
+  }
+
+  @Test
+  void readerThatWasStalledDoesNotRefuseAnOwnerThatItCouldNotHear() {
+    Read read = new Read(0);
+    read.runningPercent = 2;
+    read.phases.put(0L, Phase.SILENT);
+    read.phases.put(10_000L, Phase.HEALTHY);
+    read.runSearch();
+    assertThat(read.isServed).isTrue();
   }
 
   @Test

@@ -22,7 +22,10 @@ class ReachabilityMonitorTest implements ReachabilityMonitor.Network {
   private boolean isAway;
   private final ReachabilityMonitor monitor =
       new ReachabilityMonitor(
-          this, address -> probedAddresses.add(address) && hasNewRoute, () -> nowMillis, () -> nowNanos);
+          this,
+          address -> probedAddresses.add(address) && hasNewRoute,
+          () -> nowMillis,
+          () -> nowNanos);
 
   @Test
   void routeChangeReconnectsWithoutATickIfAPeerBecameRoutable() {

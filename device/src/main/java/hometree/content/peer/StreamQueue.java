@@ -1,0 +1,157 @@
+package hometree.content.peer;
+
+import hometree.content.Deadline;
+import hometree.runtime.SystemTaskRunner;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The idle streams to one device, and the requests that wait for one of them or for their turn to
+ * dial. See {@code journal/overload.md}. Thread-safe.
+ */
+final class StreamQueue {
+  /** A quarter of the handshakes that a device accepts at once. */
+  static final int MAX_DIAL_COUNT = 32;
+
+  /**
+   * A copy of many small files over a long path uses this many, and a new one takes three round
+   * trips.
+   */
+  private static final int MAX_IDLE_COUNT = 48;
+
+  /** Further idle streams last {@link #SURPLUS_LIFETIME}, because a relay counts them too. */
+  private static final int LASTING_IDLE_COUNT = 8;
+
+  private static final Duration SURPLUS_LIFETIME = Duration.ofSeconds(5);
+  private static final Duration IDLE_LIFETIME = Protocol.IDLE_TIMEOUT.minusSeconds(10);
+  private static final Duration SATURATED_DIAL_INTERVAL = Duration.ofMillis(500);
+
+  /** Runs whenever a request has to go on waiting, and throws to end the wait. */
+  interface WaitCheck {
+    void run() throws IOException;
+  }
+
+  private record IdleStream(PeerConnection connection, Deadline surplusExpiry, Deadline expiry) {}
+
+  private final Deque<IdleStream> idleStreams = new ArrayDeque<>();
+  private final Deque<Thread> waiters = new ArrayDeque<>();
+  private int dialCount;
+  private boolean isExpiryScheduled;
+
+  /** When to dial again, if the device has had no room for the latest new stream. */
+  private @Nullable Deadline saturatedUntil;
+
+  /**
+   * Returns an idle stream, or null if the caller must dial one and then call {@link #endDial}.
+   *
+   * @param isRepeated whether the request has had its turn, and so goes before the others
+   */
+  @Nullable PeerConnection awaitTurn(boolean isRepeated, WaitCheck check) throws IOException {
+    Thread thread = Thread.currentThread();
+    synchronized (this) {
+      var _ = isRepeated ? waiters.offerFirst(thread) : waiters.offerLast(thread);
+    }
+    try {
+      while (true) {
+        synchronized (this) {
+          closeExpired();
+          if (thread.equals(waiters.peekFirst()) || hasRoomForAllWaiters()) {
+            IdleStream idle = idleStreams.pollLast();
+            if (idle != null || tryStartDial()) {
+              waiters.remove(thread);
+              return idle == null ? null : idle.connection();
+            }
+          }
+        }
+        check.run();
+        LockSupport.parkNanos(IdleTimeout.POLL_INTERVAL.toNanos());
+      }
+    } finally {
+      synchronized (this) {
+        waiters.remove(thread);
+        wakeFirstWaiter();
+      }
+    }
+  }
+
+  synchronized void endDial() {
+    dialCount--;
+    wakeFirstWaiter();
+  }
+
+  /** Notes that the device has had no room for a new stream. */
+  synchronized void recordSaturation() {
+    saturatedUntil = Deadline.after(SATURATED_DIAL_INTERVAL);
+  }
+
+  /** Notes that the device serves a new stream. */
+  synchronized void recordAdmission() {
+    saturatedUntil = null;
+    wakeFirstWaiter();
+  }
+
+  /** Returns whether the queue has taken ownership of {@code connection}. */
+  synchronized boolean offerIdle(PeerConnection connection) {
+    if (idleStreams.size() >= MAX_IDLE_COUNT + waiters.size()) {
+      return false;
+    }
+    idleStreams.addLast(
+        new IdleStream(
+            connection, Deadline.after(SURPLUS_LIFETIME), Deadline.after(IDLE_LIFETIME)));
+    scheduleExpiry();
+    wakeFirstWaiter();
+    return true;
+  }
+
+  synchronized void closeIdle() {
+    idleStreams.forEach(idle -> idle.connection().close());
+    idleStreams.clear();
+  }
+
+  private boolean hasRoomForAllWaiters() {
+    return waiters.size()
+        <= idleStreams.size() + (saturatedUntil == null ? MAX_DIAL_COUNT - dialCount : 0);
+  }
+
+  private boolean tryStartDial() {
+    if (dialCount >= MAX_DIAL_COUNT || (saturatedUntil != null && !saturatedUntil.hasPassed())) {
+      return false;
+    }
+    if (saturatedUntil != null) {
+      recordSaturation(); // One dial at a time tests for room.
+    }
+    dialCount++;
+    return true;
+  }
+
+  private void wakeFirstWaiter() {
+    LockSupport.unpark(waiters.peekFirst());
+  }
+
+  private void scheduleExpiry() {
+    if (!isExpiryScheduled && idleStreams.size() > LASTING_IDLE_COUNT) {
+      isExpiryScheduled = true;
+      SystemTaskRunner.executeAfter(SURPLUS_LIFETIME.dividedBy(4), this::runExpiry);
+    }
+  }
+
+  private synchronized void runExpiry() {
+    isExpiryScheduled = false;
+    closeExpired();
+    scheduleExpiry();
+  }
+
+  private void closeExpired() {
+    for (IdleStream oldest = idleStreams.peekFirst();
+        oldest != null
+            && (idleStreams.size() > LASTING_IDLE_COUNT ? oldest.surplusExpiry() : oldest.expiry())
+                .hasPassed();
+        oldest = idleStreams.peekFirst()) {
+      idleStreams.removeFirst().connection().close();
+    }
+  }
+}
