@@ -36,6 +36,7 @@ public final class RollbackStatus {
   private final KeyValueStore store;
   private final RestoreRecord record;
   private final AtomicLong reportCount = new AtomicLong();
+  private final AtomicLong forgetCount = new AtomicLong();
   private final Map<DeviceId, List<Id>> blockersByCaughtUpPeer = new ConcurrentHashMap<>();
   private final Set<Id> markersOfThisRun = ConcurrentHashMap.newKeySet();
   private final Set<Id> witnessesOfThisRun = ConcurrentHashMap.newKeySet();
@@ -228,6 +229,14 @@ public final class RollbackStatus {
             .collect(Collectors.toUnmodifiableSet());
   }
 
+  /** Returns the names of {@link #listAwaitedMembers}, sorted and separated by commas. */
+  public String describeAwaitedMembers() {
+    return listAwaitedMembers().stream()
+        .map(replica.getSnapshot().getHousehold()::getDeviceName)
+        .sorted()
+        .collect(Collectors.joining(", "));
+  }
+
   private boolean isExhausted(DeviceId member) {
     return record.exhaustedMembers.contains(member) || hasCaughtUpWith(member);
   }
@@ -266,7 +275,13 @@ public final class RollbackStatus {
   }
 
   public void forgetCaughtUpPeers() {
+    forgetCount.incrementAndGet();
     blockersByCaughtUpPeer.clear();
+  }
+
+  /** Returns the number of calls of {@link #forgetCaughtUpPeers}. */
+  public long getForgetCount() {
+    return forgetCount.get();
   }
 
   /**

@@ -20,6 +20,7 @@ final class Readiness {
   private final Recovery recovery;
   private final VectorExpander expander;
   private final StatusExchange statusExchange;
+  private final CatchUpTracker catchUps;
   private final SalvageScheduler salvageScheduler;
   private volatile boolean isInStartupGrace = true;
   private long graceDeadlineMillis = Long.MAX_VALUE;
@@ -32,6 +33,7 @@ final class Readiness {
       Recovery recovery,
       VectorExpander expander,
       StatusExchange statusExchange,
+      LinkDemand linkDemand,
       Compactor compactor) {
     this.replica = replica;
     this.environment = replica.environment;
@@ -39,6 +41,7 @@ final class Readiness {
     this.recovery = recovery;
     this.expander = expander;
     this.statusExchange = statusExchange;
+    catchUps = new CatchUpTracker(replica, sessions, statusExchange, linkDemand);
     wasRecovering = recovery.isRecovering();
     salvageScheduler = new SalvageScheduler(replica, directory, compactor::requestCheckpoint);
     // A commit may supply what an orphaned batch waits for.
@@ -66,13 +69,7 @@ final class Readiness {
     if (sessions.stream().anyMatch(peer -> peer.isReady() && !expander.isAwaitingHeaders(peer))) {
       replica.getRollbackStatus().markKnown();
     }
-    for (PeerSession peer : sessions) {
-      if (peer.isReady()
-          && !replica.getRollbackStatus().hasCaughtUpWith(peer.device)
-          && replica.getSnapshot().covers(peer.vector.getCompressed())) {
-        replica.getRollbackStatus().markCaughtUpWith(peer.device, peer.getBlockers());
-      }
-    }
+    catchUps.update();
     replica.getRollbackStatus().update();
     if (isInStartupGrace && graceDeadlineMillis != Long.MAX_VALUE) {
       // The first frame of a busy peer is a pong, and its hello follows.

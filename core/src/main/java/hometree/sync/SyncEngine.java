@@ -122,9 +122,9 @@ public final class SyncEngine {
     expander = new VectorExpander(directory, this::handlePeerEntry);
     statusExchange = new StatusExchange(replica, sessions, announcer, recovery);
     inbox = new Inbox(environment, uploader, new InboxHandler());
-    readiness =
-        new Readiness(replica, sessions, directory, recovery, expander, statusExchange, compactor);
     linkDemand = new LinkDemand(replica, sessions, recovery);
+    readiness =
+        new Readiness(replica, sessions, directory, recovery, expander, statusExchange, linkDemand, compactor);
     replica.setObserver(new Observer());
   }
 

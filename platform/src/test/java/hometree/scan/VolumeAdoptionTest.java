@@ -101,8 +101,9 @@ class VolumeAdoptionTest extends ScanTestBase {
         RecordKey.ofHousehold(Fields.RETIRED_PREFIX + laptop.replica.getDeviceId());
     replacement.replica.write(transaction -> transaction.put(retirement, Body.ofText("")));
 
-    assertThat(replacement.addVolume(disk, "disk", false).state())
-        .isEqualTo(VolumeStatus.State.WAITING);
+    VolumeStatus status = replacement.addVolume(disk, "disk", false);
+    assertThat(status.state()).isEqualTo(VolumeStatus.State.WAITING);
+    assertThat(status.message()).contains("at most until it has synced with nas;");
 
     syncWithNas.run();
     assertThat(replacement.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);

@@ -135,11 +135,7 @@ public final class SessionGate {
   /** Returns why {@link RollbackStatus#isRestricted} holds, and what ends that. */
   String describeRestriction() {
     RollbackStatus status = replica.getRollbackStatus();
-    String awaitedNames =
-        status.listAwaitedMembers().stream()
-            .map(replica.getSnapshot().getHousehold()::getDeviceName)
-            .sorted()
-            .collect(Collectors.joining(", "));
+    String awaitedNames = status.describeAwaitedMembers();
     return "this device's state directory was restored or copied, so it is restricted until it"
         + (status.hasPendingLoss() && !awaitedNames.isEmpty()
             ? " has its lost changes back or has synced with " + awaitedNames

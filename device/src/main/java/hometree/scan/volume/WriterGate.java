@@ -65,7 +65,10 @@ final class WriterGate {
           volume);
     }
     if (status.delaysScans() && !isAccepted()) {
-      throw startWait("this device was restored, and waits for a peer; to scan now,", volume);
+      throw startWait(
+          "this device was restored, and waits for a peer%s; to scan now,"
+              .formatted(status.hasPendingLoss() ? describeAwaitedMembers() : ""),
+          volume);
     }
     if (marker != null && isBehind) {
       if (!isOwn(marker) && !marker.equals(awaitedMarker)) {
@@ -77,6 +80,7 @@ final class WriterGate {
       if (!areChangesLost(marker) || (importFailure != null && isOwn(marker))) {
         throw startWait(
             describeMissingChanges(marker)
+                + (canGiveUp(marker) ? describeAwaitedMembers() : "")
                 + (importFailure == null ? "" : " (" + importFailure + ")")
                 + "; to scan without them,",
             volume);
@@ -148,21 +152,34 @@ final class WriterGate {
 
   /** Returns whether neither the writer of {@code marker} nor any member can supply its changes. */
   private boolean areChangesLost(Marker marker) {
-    // Earlier versions wrote the marker before a commit, which may then have failed.
-    boolean mayBeUncommitted = marker.lastChange().isNone();
-    if (isOwn(marker)) {
-      if (hasBeenCurrent) {
-        return false;
-      }
-      if (status.isWaived(marker.lastChange()) || (mayBeUncommitted && !status.isRestoreOpen())) {
-        return true;
-      }
-    } else if (!mayBeUncommitted
-        && replica.getSnapshot().getHousehold().isActive(marker.writer())) {
+    if (!canGiveUp(marker)) {
       return false;
+    }
+    if (isOwn(marker)
+        && (status.isWaived(marker.lastChange())
+            || (mayBeUncommitted(marker) && !status.isRestoreOpen()))) {
+      return true;
     }
     status.requestCatchUp();
     return status.hasCaughtUpWithAll();
+  }
+
+  /** Returns false if the writer of {@code marker} is an active member or a running clone. */
+  private boolean canGiveUp(Marker marker) {
+    return isOwn(marker)
+        ? !hasBeenCurrent
+        : mayBeUncommitted(marker)
+            || !replica.getSnapshot().getHousehold().isActive(marker.writer());
+  }
+
+  /** Earlier versions wrote the marker before a commit, which may then have failed. */
+  private static boolean mayBeUncommitted(Marker marker) {
+    return marker.lastChange().isNone();
+  }
+
+  private String describeAwaitedMembers() {
+    String names = status.describeAwaitedMembers();
+    return names.isEmpty() ? "" : ", at most until it has synced with " + names;
   }
 
   private String describeMissingChanges(Marker marker) {

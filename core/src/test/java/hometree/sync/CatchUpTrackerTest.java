@@ -1,0 +1,89 @@
+package hometree.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.codec.BodyCodec;
+import hometree.model.Body;
+import hometree.model.DeviceId;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.Member;
+import hometree.model.RecordKey;
+import hometree.model.VersionVector;
+import hometree.replica.RollbackStatus;
+import hometree.store.KeyValueStore;
+import hometree.store.MemoryKeyValueStore;
+import hometree.sync.TestNetwork.Device;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A volume of {@link #waiting} waits until no member is known to hold its lost records. */
+class CatchUpTrackerTest {
+  private final TestNetwork network = new TestNetwork();
+  private final Device waiting = network.start(1);
+  private final Device ready = network.start(2);
+  private final RollbackStatus status = waiting.replica.getRollbackStatus();
+
+  @Test
+  void memberThatKeepsWritingCountsOnceItsEarlierChangesHaveArrived() {
+    addMembers(ready);
+    status.requestCatchUp();
+    Id earlierChange = network.createFiles(ready, 100).getLast();
+    waiting.delayMillis = 100;
+    network.connect(waiting, ready);
+    for (int index = 0; index < 100 && !status.hasCaughtUpWithAll(); index++) {
+      // The link's round trip keeps the newest announced change from having arrived.
+      var _ = ready.replica.submit(TestNetwork.createFileWriter(5000));
+      network.runFor(50);
+    }
+    assertThat(status.hasCaughtUpWithAll()).isTrue();
+    assertThat(waiting.replica.getSnapshot().covers(earlierChange)).isTrue();
+  }
+
+  @Test
+  void recoveringMemberCountsOnceAllMembersHaveAnsweredAtOnce() {
+    Device recovering = startRestoredDevice();
+    addMembers(ready, recovering);
+    status.requestCatchUp();
+
+    status.markCaughtUpWith(ready.replica.getDeviceId(), List.of());
+    Id lostChange = network.setNote(ready, "note", "passed on before the restore");
+    network.connect(waiting, recovering);
+    network.runFor(10_000);
+    assertThat(recovering.engine.isRecovering()).isTrue();
+    assertThat(status.hasCaughtUpWithAll()).isFalse();
+    assertThat(waiting.engine.listAwaitedMembers()).contains(ready.replica.getDeviceId());
+
+    network.connect(waiting, ready);
+    for (int millis = 0; millis < 3000 && !status.hasCaughtUpWithAll(); millis++) {
+      network.runFor(1);
+    }
+    assertThat(status.hasCaughtUpWithAll()).isTrue();
+    assertThat(recovering.engine.isRecovering()).isTrue();
+    assertThat(waiting.replica.getSnapshot().covers(lostChange)).isTrue();
+  }
+
+  /** Returns a device that waits for a change which only an absent device holds. */
+  private Device startRestoredDevice() {
+    KeyValueStore store = new MemoryKeyValueStore();
+    Device original = network.start(3, store);
+    original.isRunning = false;
+    VersionVector lost = VersionVector.of(List.of(new Id(99, 1)));
+    new Recovery(original.replica).handleRollback(lost, lost);
+    Device restored = network.start(3, TestNetwork.copyStore(store));
+    restored.engine.setKnownMembers(Set.of(new DeviceId(9, 9)));
+    return restored;
+  }
+
+  private void addMembers(Device... devices) {
+    for (Device device : devices) {
+      Member member = new Member(device.replica.getDeviceId(), "member", "");
+      Body body = BodyCodec.encodeMember(member);
+      network.write(
+          waiting,
+          transaction ->
+              transaction.put(RecordKey.ofHousehold(Fields.MEMBER_PREFIX + member.id()), body));
+    }
+  }
+}
