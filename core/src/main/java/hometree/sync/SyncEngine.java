@@ -124,7 +124,15 @@ public final class SyncEngine {
     inbox = new Inbox(environment, uploader, new InboxHandler());
     linkDemand = new LinkDemand(replica, sessions, recovery);
     readiness =
-        new Readiness(replica, sessions, directory, recovery, expander, statusExchange, linkDemand, compactor);
+        new Readiness(
+            replica,
+            sessions,
+            directory,
+            recovery,
+            expander,
+            statusExchange,
+            linkDemand,
+            compactor);
     replica.setObserver(new Observer());
   }
 

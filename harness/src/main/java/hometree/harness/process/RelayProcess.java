@@ -1,6 +1,7 @@
 package hometree.harness.process;
 
 import hometree.harness.Concurrency;
+import hometree.harness.Directories;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,8 +20,15 @@ public final class RelayProcess {
 
   /** Uses {@code directory} for the relay's home and log. Starts nothing. */
   public RelayProcess(DeviceSpec spec, Path directory) {
+    this(
+        spec,
+        directory,
+        PeerPorts.loadOrAssignPort(Directories.createRecursively(directory).resolve("peer-port")));
+  }
+
+  public RelayProcess(DeviceSpec spec, Path directory, int port) {
     launcher = new DeviceProcess(spec, directory);
-    address = spec.peerHost() + ":" + PeerPorts.loadOrAssignPort(directory.resolve("peer-port"));
+    address = spec.peerHost() + ":" + port;
   }
 
   public String getAddress() {

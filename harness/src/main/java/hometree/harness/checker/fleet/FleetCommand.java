@@ -7,9 +7,13 @@ import hometree.harness.HarnessException;
 import hometree.harness.process.ChildProcesses;
 import hometree.harness.process.MachineCapacity;
 import hometree.harness.process.NamespaceNetwork;
+import hometree.transport.address.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,9 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class FleetCommand implements Callable<Integer> {
+  /** The namespace is private, so these ports are free. They are below those of the devices. */
+  private static final List<Integer> LOCAL_RELAY_PORTS = List.of(9_801, 9_802, 9_803);
+
   @Spec CommandSpec command;
 
   @Mixin FleetOptions options = new FleetOptions();
@@ -39,26 +46,79 @@ public final class FleetCommand implements Callable<Integer> {
       description = "A new directory that keeps the histories and logs (default: a temporary one).")
   @Nullable Path keptDirectory;
 
+  /** Where the process outside the namespace listens for its {@link PortForwarder}. */
+  @Option(names = "--socket-directory", hidden = true)
+  @Nullable Path socketDirectory;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     options.validateRanges(command);
     FleetPlan plan = FleetPlan.create(options);
+    Address coordinator = options.coordinator == null ? null : Address.parse(options.coordinator);
+    if (coordinator != null && options.partIndex == null) {
+      return printResult(
+          new CoordinatorServer(coordinator, options.partCount, prepareDirectory()).serveParts());
+    }
+    if (options.partIndex != null) {
+      plan = plan.selectPart(options.partIndex, options.partCount);
+    }
     if (!NamespaceNetwork.isInPrivateNamespace()) {
       MachineCapacity.requireCapacity(plan.estimateDemand(), options.deviceCount + " devices");
       if (!NamespaceNetwork.isSupported()) {
         throw new HarnessException(
             "cannot create a network namespace: install iproute2 and allow user namespaces");
       }
-      return NamespaceNetwork.runInPrivateNamespace(
-          command.root().commandLine().getParseResult().originalArgs());
+      return enterNamespace(coordinator);
     }
+    return printResult(runHouseholds(plan, coordinator));
+  }
+
+  private int enterNamespace(@Nullable Address coordinator) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(command.root().commandLine().getParseResult().originalArgs());
+    if (coordinator != null) {
+      Path directory = Directories.createTemporary("hometree-sockets-");
+      ChildProcesses.deleteAtExit(directory);
+      PortForwarder.startOuterHalf(directory, coordinator.host(), listPorts(coordinator));
+      arguments.add("--socket-directory=" + directory);
+    }
+    return NamespaceNetwork.runInPrivateNamespace(arguments);
+  }
+
+  private ObjectNode runHouseholds(FleetPlan plan, @Nullable Address coordinator)
+      throws IOException {
     MachineCapacity.startWatchdog();
     Path directory = prepareDirectory();
+    CoreShares cores = CoreShares.divideCores();
+    NamespaceNetwork network = new NamespaceNetwork();
+    String host = NamespaceNetwork.getPeerHost(0);
+    Coordinator relays;
+    if (coordinator == null) {
+      relays = new FleetRelays(directory, cores.relays(), host, LOCAL_RELAY_PORTS);
+    } else {
+      PortForwarder.startInnerHalf(
+          Objects.requireNonNull(socketDirectory), host, listPorts(coordinator));
+      relays = new CoordinatorClient(coordinator.port());
+    }
+    FleetSite site = FleetSite.start(directory, cores, network, relays);
     // The threads that it starts are then virtual too, and take no process IDs.
     FutureTask<ObjectNode> run =
-        new FutureTask<>(() -> new FleetRun(options, plan, directory).runPhases());
+        new FutureTask<>(() -> new FleetRun(options, plan, site).runPhases());
     Thread.startVirtualThread(run);
     ObjectNode result = Concurrency.getResult(run);
+    if (relays instanceof CoordinatorClient client) {
+      client.reportResult(result.put("part", options.partIndex));
+    }
+    return result;
+  }
+
+  private static List<Integer> listPorts(Address coordinator) {
+    List<Integer> ports = new ArrayList<>(CoordinatorServer.listRelayPorts(coordinator.port()));
+    ports.add(coordinator.port());
+    return ports;
+  }
+
+  private static int printResult(ObjectNode result) {
     System.out.println(result.toPrettyString());
     return result.required("violations").isEmpty() ? 0 : 1;
   }

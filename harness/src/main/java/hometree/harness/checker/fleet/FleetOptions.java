@@ -1,8 +1,10 @@
 package hometree.harness.checker.fleet;
 
 import hometree.harness.Options;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** The options that describe a fleet and its load. */
 final class FleetOptions {
@@ -44,7 +46,33 @@ final class FleetOptions {
       description = "Determines the households and the load.")
   long seed = 1;
 
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description = "The number of machines over which the households are spread.")
+  int partCount = 1;
+
+  @Option(
+      names = "--coordinator",
+      paramLabel = "HOST:PORT",
+      description =
+          "With several parts: where the coordinator listens. The relays use the next three ports.")
+  @Nullable String coordinator;
+
+  @Option(
+      names = "--part",
+      paramLabel = "N",
+      description = "The part to run, from 0. Without it, --coordinator runs the coordinator.")
+  @Nullable Integer partIndex;
+
   void validateRanges(CommandSpec command) {
+    if ((coordinator != null) != (partCount > 1) || (partIndex != null && coordinator == null)) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--coordinator and --parts above 1 need each other, and --part both");
+    }
+    Options.requireRange(command, "--parts", partCount, 1, 1_000);
+    Options.requireRange(command, "--part", partIndex == null ? 0 : partIndex, 0, partCount - 1);
     Options.requireRange(
         command, "--devices", deviceCount, FleetPlan.QUIET_DEVICE_COUNT + 5, 5_000);
     Options.requireRange(command, "--browsers", browserCount, 0, 100);

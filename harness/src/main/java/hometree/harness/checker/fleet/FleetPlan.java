@@ -1,23 +1,31 @@
 package hometree.harness.checker.fleet;
 
+import hometree.harness.HarnessException;
 import hometree.harness.checker.fleet.HouseholdPlan.Kind;
 import hometree.harness.checker.load.Plan;
 import hometree.harness.process.ResourceDemand;
 import hometree.harness.workload.DeviceClass;
 import hometree.harness.workload.DevicePlan;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The households of a run, which follow from its options.
  *
+ * @param quietHousehold null in every part but the first
  * @param households the others, the largest first
+ * @param householdCount the number of those in all parts
  */
-record FleetPlan(HouseholdPlan quietHousehold, List<HouseholdPlan> households) {
+record FleetPlan(
+    @Nullable HouseholdPlan quietHousehold, List<HouseholdPlan> households, int householdCount) {
   static final int RELAY_COUNT = 3;
   static final int QUIET_DEVICE_COUNT = 3;
 
@@ -69,7 +77,47 @@ record FleetPlan(HouseholdPlan quietHousehold, List<HouseholdPlan> households) {
             Set.of(1),
             QUIET_BACKLOG_SIZE,
             false),
-        List.copyOf(households));
+        List.copyOf(households),
+        households.size());
+  }
+
+  /** As if a URL had leaked, the two smallest households hold the same tokens. */
+  boolean sharesRelayUrls(HouseholdPlan household) {
+    return household.number() >= householdCount - 1;
+  }
+
+  /**
+   * Returns the households of one machine. Part 0 has only the quiet one and those that share URLs.
+   * Each other part gets at least two, because {@link IsolationCheck} needs a stranger.
+   */
+  FleetPlan selectPart(int partIndex, int partCount) {
+    if (householdCount < 2 * partCount) {
+      throw new HarnessException(
+          "%d households fill at most %d parts, but --parts is %d"
+              .formatted(householdCount, householdCount / 2, partCount));
+    }
+    if (partIndex == 0) {
+      return new FleetPlan(
+          quietHousehold,
+          households.stream().filter(this::sharesRelayUrls).toList(),
+          householdCount);
+    }
+    Deque<HouseholdPlan> remaining =
+        new ArrayDeque<>(households.stream().filter(other -> !sharesRelayUrls(other)).toList());
+    List<List<HouseholdPlan>> parts = new ArrayList<>();
+    while (parts.size() < partCount - 1) {
+      parts.add(new ArrayList<>(List.of(remaining.removeFirst(), remaining.removeLast())));
+    }
+    Comparator<List<HouseholdPlan>> byDeviceCount =
+        Comparator.comparingInt(
+            part -> part.stream().mapToInt(HouseholdPlan::getDeviceCount).sum());
+    remaining.forEach(household -> Collections.min(parts, byDeviceCount).add(household));
+    return new FleetPlan(
+        null,
+        parts.get(partIndex - 1).stream()
+            .sorted(Comparator.comparingInt(HouseholdPlan::number))
+            .toList(),
+        householdCount);
   }
 
   ResourceDemand estimateDemand() {

@@ -1,5 +1,6 @@
 package hometree.harness.checker.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Concurrency;
 import hometree.harness.Json;
@@ -24,9 +25,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** The relays that all households share. Thread-safe. */
-final class FleetRelays {
-  /** The namespace is private, so these ports are free. They are below those of the devices. */
+/** The relays that all households share, which is all that a fleet of one part needs. */
+final class FleetRelays implements Coordinator {
+  /** These ports are below those of the devices. */
   private static final int FIRST_METRICS_PORT = 9_900;
 
   private static final Duration RATE_INTERVAL = Duration.ofMillis(500);
@@ -34,31 +35,35 @@ final class FleetRelays {
   private final List<RelayProcess> relays;
   private final Map<RelayProcess, Process> runningRelays = new ConcurrentHashMap<>();
 
-  FleetRelays(Path directory, List<Integer> cores) {
+  /** Starts a relay on each of the {@code ports} of {@code host}. */
+  FleetRelays(Path directory, List<Integer> cores, String host, List<Integer> ports) {
     relays =
         IntStream.rangeClosed(1, FleetPlan.RELAY_COUNT)
             .mapToObj(number ->
                 new RelayProcess(
                     DeviceSpec.ofName("relay-" + number)
-                        .withHosts("127.0.0.1", NamespaceNetwork.getPeerHost(0))
+                        .withHosts("127.0.0.1", host)
                         .withCommandPrefix(CoreShares.createPrefix(cores)),
-                    directory.resolve("relay-" + number)))
+                    directory.resolve("relay-" + number),
+                    ports.get(number - 1)))
             .toList();
     startStoppedRelays();
   }
 
-  List<Integer> listPorts() {
+  @Override
+  public List<Integer> listRelayPorts() {
     return relays.stream().map(RelayProcess::getPort).toList();
   }
 
-  /** Returns one new URL of each relay, as {@code relay invite} does without starting a JVM. */
-  synchronized List<String> inviteHousehold() {
+  /** As {@code relay invite} without a JVM, for the address that the devices' namespace has. */
+  @Override
+  public synchronized List<String> inviteHousehold() {
     List<String> urls = new ArrayList<>();
     try {
       for (RelayProcess relay : relays) {
         urls.add(
             new RelayHome(relay.getHomeDirectory())
-                .createInvitation(Address.parse(relay.getAddress()))
+                .createInvitation(new Address(NamespaceNetwork.getPeerHost(0), relay.getPort()))
                 .encode());
       }
     } catch (IOException e) {
@@ -67,14 +72,15 @@ final class FleetRelays {
     return urls;
   }
 
-  void startStoppedRelays() {
+  @Override
+  public void startStoppedRelays() {
     Concurrency.runInParallel(
         relays.stream().filter(relay -> !runningRelays.containsKey(relay)).toList(),
         relay -> runningRelays.put(relay, relay.start("--metrics", getMetricsAddress(relay))));
   }
 
-  /** Kills the relay that forwards the most bytes, and returns what it was doing. */
-  ObjectNode killBusiestRelay() {
+  @Override
+  public JsonNode killBusiestRelay() {
     List<RelayProcess> running = List.copyOf(runningRelays.keySet());
     List<Double> startBytes = Concurrency.mapInParallel(running, this::readForwardedBytes);
     Concurrency.sleep(RATE_INTERVAL);
@@ -94,9 +100,15 @@ final class FleetRelays {
     return description;
   }
 
-  /** Returns the metrics and CPU time of each running relay, since its last start. */
-  List<ObjectNode> describeRelays() {
-    return relays.stream().filter(runningRelays::containsKey).map(this::describeRelay).toList();
+  @Override
+  public JsonNode describeRelays() {
+    return Json.toTree(
+        relays.stream().filter(runningRelays::containsKey).map(this::describeRelay).toList());
+  }
+
+  @Override
+  public List<JsonNode> gatherValues(List<JsonNode> values) {
+    return values;
   }
 
   private ObjectNode describeRelay(RelayProcess relay) {

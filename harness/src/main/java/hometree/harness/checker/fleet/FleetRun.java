@@ -1,5 +1,6 @@
 package hometree.harness.checker.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Concurrency;
 import hometree.harness.HarnessException;
@@ -12,7 +13,6 @@ import hometree.harness.checker.history.History;
 import hometree.harness.checker.load.Plan;
 import hometree.harness.process.LocalHousehold;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.openqa.selenium.WebDriverException;
 
@@ -60,10 +59,10 @@ final class FleetRun {
   private List<FleetHousehold> households = List.of();
   private Instant loadStart = Instant.EPOCH;
 
-  FleetRun(FleetOptions options, FleetPlan plan, Path directory) {
+  FleetRun(FleetOptions options, FleetPlan plan, FleetSite site) {
     this.options = options;
     this.plan = plan;
-    site = FleetSite.start(directory);
+    this.site = site;
   }
 
   /** Returns the figures, whose member {@code violations} is empty if every check has passed. */
@@ -82,36 +81,47 @@ final class FleetRun {
     result.put(
         "away_laptop_count",
         plan.households().stream().mapToInt(household -> household.awayLaptops().size()).sum());
-    reportProgress("timing the quiet household alone");
-    FleetHousehold quiet = new FleetHousehold(plan.quietHousehold(), site);
-    quiet.startDevices(site.relays().inviteHousehold());
-    QuietJob quietJob = new QuietJob(quiet, site.cores());
-    quietJob.runRounds("warm_up", options.roundCount);
-    quietJob.runRounds(QuietJob.ALONE_BEFORE, options.roundCount);
+    result.put("core_count", site.cores().others().size());
+    List<FleetHousehold> quiet =
+        Stream.ofNullable(plan.quietHousehold())
+            .map(each -> new FleetHousehold(each, site))
+            .toList();
+    List<QuietJob> quietJobs = quiet.stream().map(this::startQuietJob).toList();
+    site.relays().awaitAllParts();
 
     startHouseholds();
-    runLoad(quietJob);
-    checkHouseholds(households, Stream.concat(households.stream(), Stream.of(quiet)).toList());
+    runLoad(quietJobs);
+    checkHouseholds(households, Stream.concat(households.stream(), quiet.stream()).toList());
 
-    reportProgress("timing the quiet household alone again");
     site.relays().startStoppedRelays();
-    quietJob.runRounds(QuietJob.ALONE_AFTER, options.roundCount);
-    result.set("quiet_household", quietJob.summarizeRounds());
-    readFinalMetadata(List.of(quiet));
-    checkHistory(quiet);
+    for (QuietJob job : quietJobs) {
+      reportProgress("timing the quiet household alone again");
+      job.runRounds(QuietJob.ALONE_AFTER, options.roundCount);
+      result.set("quiet_household", job.summarizeRounds());
+    }
+    readFinalMetadata(quiet);
+    quiet.forEach(this::checkHistory);
+  }
+
+  private QuietJob startQuietJob(FleetHousehold quiet) {
+    reportProgress("timing the quiet household alone");
+    quiet.startDevices(site.relays().inviteHousehold());
+    QuietJob job = new QuietJob(quiet, site.cores());
+    job.runRounds("warm_up", options.roundCount);
+    job.runRounds(QuietJob.ALONE_BEFORE, options.roundCount);
+    return job;
   }
 
   private void startHouseholds() {
     reportProgress("starting " + plan.households().size() + " more households");
     Stopwatch start = new Stopwatch();
-    // As if a URL had leaked, the two smallest households hold the same tokens.
     List<String> sharedUrls = site.relays().inviteHousehold();
     households =
         Concurrency.mapInParallel(
             plan.households(),
             householdPlan -> {
               FleetHousehold household = new FleetHousehold(householdPlan, site);
-              boolean sharesUrls = householdPlan.number() >= plan.households().size() - 1;
+              boolean sharesUrls = plan.sharesRelayUrls(householdPlan);
               household.startDevices(sharesUrls ? sharedUrls : site.relays().inviteHousehold());
               if (householdPlan.hasBrowser()) {
                 phones.add(new BrowserPhone(household));
@@ -126,7 +136,7 @@ final class FleetRun {
     recordUsage("started");
   }
 
-  private void runLoad(QuietJob quietJob) {
+  private void runLoad(List<QuietJob> quietJobs) {
     List<LargeFileReader> readers =
         households.stream()
             .filter(household -> household.plan.kind() == Kind.HEAVY)
@@ -135,6 +145,7 @@ final class FleetRun {
                     .map(laptop -> new LargeFileReader(laptop, household.getNas())))
             .toList();
     List<Runnable> tasks = new ArrayList<>();
+    site.relays().awaitAllParts();
     reportProgress("running the load");
     loadStart = Instant.now();
     long startMicros = Event.getCurrentMicros();
@@ -144,10 +155,11 @@ final class FleetRun {
         tasks.add(() -> household.runLoad(startMicros, () -> Concurrency.getResult(faults))));
     phones.forEach(
         phone -> tasks.add(() -> runChecked(() -> phone.recordListingsWhile(() -> isBefore(100)))));
-    tasks.add(
-        () -> runChecked(() -> quietJob.runRoundsWhile(QuietJob.TOGETHER, () -> isBefore(100))));
+    for (QuietJob job : quietJobs) {
+      tasks.add(() -> runChecked(() -> job.runRoundsWhile(QuietJob.TOGETHER, () -> isBefore(100))));
+    }
     Concurrency.runInParallel(tasks, Runnable::run);
-    result.set("relays", Json.toTree(site.relays().describeRelays()));
+    result.set("relays", site.relays().describeRelays());
     recordUsage("loaded");
   }
 
@@ -182,15 +194,19 @@ final class FleetRun {
     reportProgress("laptops and small devices have left");
     sleepUntil(RETURN_PERCENT);
     massReturn.prepareReturn();
+    site.relays().awaitAllParts();
     reportProgress("they return, and the busiest relay is killed");
-    List<ObjectNode> figures =
-        Concurrency.mapInParallel(
-            List.<Supplier<ObjectNode>>of(
-                massReturn::measureReturn, site.relays()::killBusiestRelay),
-            Supplier::get);
-    result.set("return", figures.getFirst());
-    result.set("relay_killed_during_return", figures.getLast());
-    reportProgress("the return has ended: " + figures.getFirst().path("all_markers"));
+    CompletableFuture<JsonNode> kill =
+        CompletableFuture.supplyAsync(site.relays()::killBusiestRelay, Thread::startVirtualThread);
+    List<JsonNode> timelines = massReturn.measureReturn();
+    result.set("relay_killed_during_return", Concurrency.getResult(kill));
+    result.set("return", MassReturn.summarizeTimelines(timelines));
+    reportProgress("the return has ended: " + result.path("return").path("all_markers"));
+    if (options.partCount > 1) {
+      result.set(
+          "return_of_all_parts",
+          MassReturn.summarizeTimelines(site.relays().gatherValues(timelines)));
+    }
     recordUsage("returned");
   }
 

@@ -17,21 +17,20 @@ record FleetSite(
     Path directory,
     CoreShares cores,
     NamespaceNetwork network,
-    FleetRelays relays,
+    Coordinator relays,
     Semaphore startPermits,
     AtomicInteger hostCount) {
 
-  /** Creates the network and starts the relays. */
-  static FleetSite start(Path directory) {
-    CoreShares cores = CoreShares.divideCores();
+  /** Confines this process to its share of {@code cores}. */
+  static FleetSite start(
+      Path directory, CoreShares cores, NamespaceNetwork network, Coordinator relays) {
     cores.confineProcess();
-    NamespaceNetwork network = new NamespaceNetwork();
     limitNotificationQueues();
     return new FleetSite(
         directory,
         cores,
         network,
-        new FleetRelays(directory, cores.relays()),
+        relays,
         new Semaphore(cores.others().size(), true),
         new AtomicInteger());
   }
@@ -55,7 +54,7 @@ record FleetSite(
     DeviceSpec awaySpec =
         spec.withCommandPrefix(network.addHost(name, number))
             .withHosts(NamespaceNetwork.getApiHost(number), spec.peerHost());
-    network.restrictPorts(name, relays.listPorts());
+    network.restrictPorts(name, relays.listRelayPorts());
     return awaySpec;
   }
 

@@ -1,5 +1,6 @@
 package hometree.harness.checker.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Concurrency;
 import hometree.harness.Json;
@@ -85,11 +86,17 @@ final class MassReturn {
   /**
    * Ends every absence, and returns the times once all devices have caught up or P4 has expired.
    */
-  ObjectNode measureReturn() {
+  List<JsonNode> measureReturn() {
     Stopwatch stopwatch = new Stopwatch();
+    return Concurrency.mapInParallel(
+        participants, participant -> Json.toTree(followDevice(participant, stopwatch)));
+  }
+
+  /** Summarizes the results of {@link #measureReturn}, of one part or of several. */
+  static ObjectNode summarizeTimelines(List<JsonNode> measured) {
     List<Timeline> timelines =
-        Concurrency.mapInParallel(participants, participant -> followDevice(participant, stopwatch))
-            .stream()
+        measured.stream()
+            .map(timeline -> Json.decode(Json.encode(timeline), Timeline.class))
             .sorted(Comparator.comparingDouble(Timeline::allMarkers))
             .toList();
     Samples samples = new Samples();
@@ -112,8 +119,8 @@ final class MassReturn {
         "cpu_seconds", Math.round(timelines.stream().mapToDouble(Timeline::cpuSeconds).sum()));
     result.put(
         "returning_device_count",
-        participants.stream()
-            .filter(participant -> participant.member().absence != Absence.NONE)
+        timelines.stream()
+            .filter(timeline -> !timeline.absence().equalsIgnoreCase(Absence.NONE.name()))
             .count());
     return result.set(
         "last_devices",

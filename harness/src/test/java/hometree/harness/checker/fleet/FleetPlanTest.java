@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.harness.workload.DeviceClass;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FleetPlanTest {
@@ -21,6 +22,22 @@ class FleetPlanTest {
       assertThat(sizes).hasSizeGreaterThan(1).allMatch(size -> size >= 2 && size <= 32);
       assertThat(sizes.stream().mapToInt(size -> size).sum() + FleetPlan.QUIET_DEVICE_COUNT)
           .isEqualTo(options.deviceCount);
+    }
+  }
+
+  @Test
+  void partsHoldEachHouseholdOnceAndAtLeastTwoEach() {
+    FleetPlan plan = FleetPlan.create(new FleetOptions());
+    for (int partCount : List.of(2, 9, 17, plan.householdCount() / 2)) {
+      List<FleetPlan> parts =
+          IntStream.range(0, partCount)
+              .mapToObj(index -> plan.selectPart(index, partCount))
+              .toList();
+
+      assertThat(parts.stream().flatMap(part -> part.households().stream()))
+          .containsExactlyInAnyOrderElementsOf(plan.households());
+      assertThat(parts).allMatch(part -> part.households().size() >= 2);
+      assertThat(parts).filteredOn(part -> part.quietHousehold() != null).hasSize(1);
     }
   }
 
