@@ -26,6 +26,9 @@ public final class ReadDeadline {
   private final long startNanos;
   private @Nullable Deadline holderDeadline;
 
+  /** The elapsed time at which the read last waited behind others for a stream. */
+  private volatile long queuedNanos;
+
   /** When a source last reported that it is working on the read, if one has. */
   private volatile @Nullable Long heartbeatNanos;
 
@@ -69,7 +72,13 @@ public final class ReadDeadline {
 
   /** Returns until when a device that keeps answering may work on the read. */
   public Deadline getBusyDeadline() {
-    return new Deadline(startNanos + Protocol.BUSY_TIMEOUT.toNanos(), nanoClock);
+    return new Deadline(
+        startNanos + Protocol.BUSY_TIMEOUT.toNanos(), () -> nanoClock.getAsLong() - queuedNanos);
+  }
+
+  /** Counts every {@link #getBusyDeadline} from now. Any thread may call it. */
+  public void restartBusyTimeout() {
+    queuedNanos = getElapsed().toNanos();
   }
 
   public Duration getElapsed() {

@@ -82,7 +82,7 @@ public final class ConnectionPool implements AutoCloseable {
     StreamQueue queue = getQueue(device);
     for (boolean isRepeated = false; ; isRepeated = true) {
       requireReachable(device);
-      PeerConnection idle = queue.awaitTurn(isRepeated, () -> checkQueuedAttempt(request, attempt));
+      PeerConnection idle = queue.awaitTurn(isRepeated, () -> checkQueuedAttempt(attempt, queue));
       attempt.setStage(Stage.SENT);
       try {
         if (idle == null) {
@@ -124,15 +124,18 @@ public final class ConnectionPool implements AutoCloseable {
     }
   }
 
-  private void checkQueuedAttempt(PeerRequest request, Attempt attempt) throws IOException {
+  private void checkQueuedAttempt(Attempt attempt, StreamQueue queue) throws IOException {
     attempt.setStage(Stage.QUEUED);
     if (attempt.isCancelled() || closed) {
       throw new InterruptedIOException("the request is no longer needed");
     }
-    if (request.deadline().hasPassed()) {
+    // For as long as the queue advances, the wait does not count against the device's time.
+    attempt.getTimeout().deadline().restartBusyTimeout();
+    if (attempt.getTimeout().deadline().getElapsed().compareTo(Protocol.BUSY_TIMEOUT) >= 0
+        && queue.getReceiptAge().compareTo(Protocol.BUSY_TIMEOUT) >= 0) {
       throw new HometreeException(
           ErrorCode.OWNER_UNREACHABLE,
-          "other reads have taken all of its streams for too long; read fewer files at once");
+          "other reads have taken all of its streams for a minute; read fewer files at once");
     }
     requireReachable(attempt.getDevice());
     attempt.getTimeout().checkDevice();
@@ -182,6 +185,7 @@ public final class ConnectionPool implements AutoCloseable {
     Runnable recordReceipt =
         () -> {
           attempt.setStage(Stage.RECEIVED);
+          getQueue(attempt.getDevice()).recordReceipt();
           onReceipt.run();
         };
     try {

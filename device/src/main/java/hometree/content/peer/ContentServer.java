@@ -76,10 +76,9 @@ public final class ContentServer implements AutoCloseable {
     long requesterCount = counts.getOrDefault(requester, 0L) + 1;
     return sessions.stream()
         .filter(other ->
-            other.getIdleNanos(nowNanos)
-                >= (counts.getOrDefault(other.getDevice(), 0L) > requesterCount
-                    ? 0
-                    : ServerSession.MAX_PAUSE.toNanos()))
+            counts.getOrDefault(other.getDevice(), 0L) > requesterCount
+                ? other.getIdleNanos(nowNanos) >= 0
+                : other.isUnused(nowNanos))
         .max(Comparator.comparingLong(other -> other.getIdleNanos(nowNanos)))
         .orElse(null);
   }

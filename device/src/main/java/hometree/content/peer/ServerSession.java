@@ -37,7 +37,10 @@ final class ServerSession {
   private static final int HEARTBEATS_PER_PADDING = 10;
 
   /** How long a platform thread waits for the next request. */
-  static final Duration MAX_PAUSE = Duration.ofSeconds(1);
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(1);
+
+  /** A reader that is short of processor time pauses for less than this in a transfer. */
+  private static final Duration MAX_TRANSFER_PAUSE = Duration.ofSeconds(5);
 
   private static final Duration REFUSAL_LINGER = Duration.ofSeconds(10);
 
@@ -48,7 +51,7 @@ final class ServerSession {
   private final ContentProvider provider;
   private final ContentThrottle throttle;
   private final LoadSignal load;
-  private @Nullable OpenFile openFile;
+  private volatile @Nullable OpenFile openFile;
 
   /** Not guarded, because a write to a client that has stalled holds the lock. */
   private volatile @Nullable Long idleSinceNanos = System.nanoTime();
@@ -102,6 +105,11 @@ final class ServerSession {
     } catch (IOException e) {
       LOG.debug("a refused content stream from device {} ended: {}", device, e.toString());
     }
+  }
+
+  /** Returns whether the client has paused for so long that closing the stream costs it little. */
+  boolean isUnused(long nowNanos) {
+    return getIdleNanos(nowNanos) >= (openFile == null ? MAX_PAUSE : MAX_TRANSFER_PAUSE).toNanos();
   }
 
   DeviceId getDevice() {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class StreamQueue {
   private static final Duration SURPLUS_LIFETIME = Duration.ofSeconds(5);
   private static final Duration IDLE_LIFETIME = Protocol.IDLE_TIMEOUT.minusSeconds(10);
   private static final Duration SATURATED_DIAL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REAR_POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** Runs whenever a request has to go on waiting, and throws to end the wait. */
   interface WaitCheck {
@@ -39,6 +41,7 @@ final class StreamQueue {
 
   private final Deque<IdleStream> idleStreams = new ArrayDeque<>();
   private final Deque<Thread> waiters = new ArrayDeque<>();
+  private volatile long receiptNanos = System.nanoTime();
   private int dialCount;
   private boolean isExpiryScheduled;
 
@@ -56,31 +59,35 @@ final class StreamQueue {
       var _ = isRepeated ? waiters.offerFirst(thread) : waiters.offerLast(thread);
     }
     try {
-      while (true) {
+      for (boolean hasWaited = false; ; hasWaited = true) {
+        if (hasWaited) {
+          check.run();
+        }
+        boolean isFirst;
         synchronized (this) {
           closeExpired();
-          if (thread.equals(waiters.peekFirst()) || hasRoomForAllWaiters()) {
-            IdleStream idle = idleStreams.pollLast();
-            if (idle != null || tryStartDial()) {
-              waiters.remove(thread);
-              return idle == null ? null : idle.connection();
-            }
+          if (streamEligibleWaiters().anyMatch(thread::equals)) {
+            waiters.remove(thread);
+            return claimIdleOrDial();
           }
+          isFirst = thread.equals(waiters.peekFirst());
         }
-        check.run();
-        LockSupport.parkNanos(IdleTimeout.POLL_INTERVAL.toNanos());
+        if (!hasWaited) {
+          check.run();
+        }
+        LockSupport.parkNanos((isFirst ? IdleTimeout.POLL_INTERVAL : REAR_POLL_INTERVAL).toNanos());
       }
     } finally {
       synchronized (this) {
         waiters.remove(thread);
-        wakeFirstWaiter();
+        wakeWaiters();
       }
     }
   }
 
   synchronized void endDial() {
     dialCount--;
-    wakeFirstWaiter();
+    wakeWaiters();
   }
 
   /** Notes that the device has had no room for a new stream. */
@@ -91,7 +98,16 @@ final class StreamQueue {
   /** Notes that the device serves a new stream. */
   synchronized void recordAdmission() {
     saturatedUntil = null;
-    wakeFirstWaiter();
+    wakeWaiters();
+  }
+
+  /** Returns how long ago the device last confirmed a request, on any stream. */
+  Duration getReceiptAge() {
+    return Duration.ofNanos(System.nanoTime() - receiptNanos);
+  }
+
+  void recordReceipt() {
+    receiptNanos = System.nanoTime();
   }
 
   /** Returns whether the queue has taken ownership of {@code connection}. */
@@ -103,7 +119,7 @@ final class StreamQueue {
         new IdleStream(
             connection, Deadline.after(SURPLUS_LIFETIME), Deadline.after(IDLE_LIFETIME)));
     scheduleExpiry();
-    wakeFirstWaiter();
+    wakeWaiters();
     return true;
   }
 
@@ -112,24 +128,29 @@ final class StreamQueue {
     idleStreams.clear();
   }
 
-  private boolean hasRoomForAllWaiters() {
-    return waiters.size()
-        <= idleStreams.size() + (saturatedUntil == null ? MAX_DIAL_COUNT - dialCount : 0);
+  private Stream<Thread> streamEligibleWaiters() {
+    int dialRoom = MAX_DIAL_COUNT - dialCount;
+    if (saturatedUntil != null) {
+      dialRoom = Math.min(dialRoom, saturatedUntil.hasPassed() ? 1 : 0);
+    }
+    return waiters.stream().limit(idleStreams.size() + dialRoom);
   }
 
-  private boolean tryStartDial() {
-    if (dialCount >= MAX_DIAL_COUNT || (saturatedUntil != null && !saturatedUntil.hasPassed())) {
-      return false;
+  private @Nullable PeerConnection claimIdleOrDial() {
+    if (!idleStreams.isEmpty()) {
+      return idleStreams.removeLast().connection();
     }
     if (saturatedUntil != null) {
       recordSaturation(); // One dial at a time tests for room.
     }
     dialCount++;
-    return true;
+    return null;
   }
 
-  private void wakeFirstWaiter() {
+  /** The first one is woken in any case, because it pings the device for all of them. */
+  private void wakeWaiters() {
     LockSupport.unpark(waiters.peekFirst());
+    streamEligibleWaiters().forEach(LockSupport::unpark);
   }
 
   private void scheduleExpiry() {
