@@ -303,7 +303,7 @@ class ReportTest extends TreeFixture {
     TreeView view = tree.getView();
     CopyCandidates candidates = new CopyCandidates(view.getSnapshot(), view.getColumns());
 
-    RoaringBitmap rows = candidates.findCandidates(0, row -> row >= original);
+    RoaringBitmap rows = candidates.findCandidates(row -> row >= original);
 
     assertThat(rows).containsExactly(original, renamed, backup);
     assertThat(candidates.selectProbableCopies(rows)).containsExactly(original, backup);

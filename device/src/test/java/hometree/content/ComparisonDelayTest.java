@@ -106,11 +106,6 @@ class ComparisonDelayTest extends CopyTestBase {
       });
     }
     household.replicateAll();
-    // A comparer yields to a backlog, which ends by the system's clock.
-    for (Device device : List.of(nas, laptop)) {
-      LoadSignal load = device.replica.environment.scheduler().getLoad();
-      waitUntil("the backlog has ended", () -> !load.hasNewBacklog());
-    }
     List<CopyComparer> slowComparers =
         Stream.of(nas, laptop).map(this::createSlowComparer).toList();
     slowComparers.forEach(CopyComparer::runStep);

@@ -31,6 +31,7 @@ final class MemoryVolume implements LocalFiles {
 
   final AtomicInteger successfulOpenCount = new AtomicInteger();
   final AtomicInteger closeCount = new AtomicInteger();
+  final AtomicInteger diskTaskCount = new AtomicInteger();
   final AtomicLong readByteCount = new AtomicLong();
   final Map<Id, Storage> storages = new ConcurrentHashMap<>();
   volatile int permissions = 0644;
@@ -122,6 +123,12 @@ final class MemoryVolume implements LocalFiles {
   @Override
   public Path findMountDirectory(Id file) {
     return mountDirectory;
+  }
+
+  @Override
+  public boolean runOnDisk(Id file, Runnable work) {
+    diskTaskCount.incrementAndGet();
+    return LocalFiles.super.runOnDisk(file, work);
   }
 
   @Override

@@ -35,7 +35,7 @@ final class ComparerJob implements AutoCloseable {
             localFiles,
             () -> isClosed || isPaused.getAsBoolean(),
             () -> scheduler.getMonotonicNanos() / 1_000_000);
-    job = scheduler.createJob("comparing copies", WorkClass.MAINTENANCE, this::runStep);
+    job = scheduler.createSlicedJob("comparing copies", WorkClass.MAINTENANCE, this::runSlice);
     replica.addListener(_ -> job.signalAfter(STEP_DELAY));
   }
 
@@ -60,12 +60,16 @@ final class ComparerJob implements AutoCloseable {
     job.close();
   }
 
-  private void runStep() {
-    if (DiskQueue.callWithoutBlockedDisks(
-        Platform.detectPlatform()::runWithIdleIoPriority, comparer::runStep)) {
-      job.signal();
-    } else if (!comparer.isIdle()) {
+  private boolean runSlice(BooleanSupplier isSliceOver) {
+    boolean hasWork =
+        DiskQueue.callWithoutBlockedDisks(
+            Platform.detectPlatform()::runWithIdleIoPriority, () -> comparer.runSlice(isSliceOver));
+    if (comparer.isRenewingVersions()) {
+      job.skipPause();
+    }
+    if (!hasWork && !comparer.isIdle()) {
       job.signalAfter(STEP_DELAY);
     }
+    return hasWork;
   }
 }

@@ -16,6 +16,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
@@ -49,8 +50,17 @@ public final class CopyCandidates {
   private final RecordTable table;
   private final RowColumns columns;
 
+  /** The live, nonempty files that this finder considers, or null for all. */
+  private final @Nullable RoaringBitmap scope;
+
   /** Creates a finder over {@code snapshot}, which {@code columns} must cover. */
   public CopyCandidates(ReplicaSnapshot snapshot, RowColumns columns) {
+    this(snapshot, columns, null);
+  }
+
+  private CopyCandidates(
+      ReplicaSnapshot snapshot, RowColumns columns, @Nullable RoaringBitmap scope) {
+    this.scope = scope;
     this.snapshot = snapshot;
     this.table = snapshot.getTable();
     this.columns = columns;
@@ -62,21 +72,17 @@ public final class CopyCandidates {
   }
 
   /**
-   * Returns candidates that {@code isEligible} accepts: at least those that are, or are nominated
-   * by, a row from {@code fromRow} on. The predicate is called in ascending order of rows.
+   * Returns a finder for the files that have the size of one of the live files {@code rows}, and a
+   * few others. It reads all sizes once, and then only those files.
    */
-  public RoaringBitmap findCandidates(int fromRow, IntPredicate isEligible) {
-    IntPredicate isAffected = _ -> true;
-    if (fromRow > 0) {
-      RoaringBitmap newFiles = selectFiles(fromRow, _ -> true);
-      if (newFiles.isEmpty()) {
-        return newFiles;
-      }
-      LongPredicate hasSize = createKeyFilter(newFiles, table::getSize);
-      isAffected = row -> hasSize.test(table.getSize(row));
-    }
+  public CopyCandidates restrictToSizes(RoaringBitmap rows) {
+    return new CopyCandidates(snapshot, columns, selectSameSizes(rows));
+  }
+
+  /** Returns the candidates that {@code isEligible} accepts, asking in ascending order of rows. */
+  public RoaringBitmap findCandidates(IntPredicate isEligible) {
     return selectMatches(
-        selectFiles(0, isAffected.and(isEligible)),
+        selectFiles(0, isEligible),
         row -> columns.getKind(row).name().hashCode(),
         this::readRoundedTime);
   }
@@ -178,7 +184,7 @@ public final class CopyCandidates {
       if (!unmatched.isEmpty()) {
         BitSet matched = new BitSet();
         markEqualFiles(
-            scanFiles(() -> _ -> true, createKeyFilter(unmatched, table::getSize), _ -> true),
+            selectSameSizes(unmatched),
             (batch, count, values) -> {
               for (int index = 0; index < count; index++) {
                 values[index] = attribute.applyAsLong(batch[index]);
@@ -191,6 +197,17 @@ public final class CopyCandidates {
     return RoaringBitmap.andNot(rows, unmatched);
   }
 
+  /** Returns the files that have the size of one of {@code rows}, and a few others. */
+  private RoaringBitmap selectSameSizes(RoaringBitmap rows) {
+    if (rows.isEmpty()) {
+      return new RoaringBitmap();
+    }
+    LongPredicate hasSize = createKeyFilter(rows, table::getSize);
+    return scope == null
+        ? scanFiles(() -> _ -> true, hasSize, _ -> true)
+        : selectFiles(0, row -> hasSize.test(table.getSize(row)));
+  }
+
   private long readRoundedTime(int row) {
     return roundModifiedTime(table.getModifiedMillis(row));
   }
@@ -198,6 +215,10 @@ public final class CopyCandidates {
   /** Returns the live, nonempty files from {@code fromRow} on that {@code filter} accepts. */
   public RoaringBitmap selectFiles(int fromRow, IntPredicate filter) {
     RoaringBitmapWriter<RoaringBitmap> rows = RoaringBitmapWriter.writer().get();
+    if (scope != null) {
+      scope.stream().filter(row -> row >= fromRow && filter.test(row)).forEach(rows::add);
+      return rows.get();
+    }
     for (int start = fromRow;
         start < snapshot.getRowCount();
         start = (start | (Long.SIZE - 1)) + 1) {

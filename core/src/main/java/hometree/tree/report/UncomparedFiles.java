@@ -56,7 +56,7 @@ public record UncomparedFiles(int fileCount, List<Entry> files) {
     ReplicaSnapshot snapshot = view.getSnapshot();
     RoaringBitmap rows =
         new CopyCandidates(snapshot, view.getColumns())
-            .findCandidates(0, row -> !Fingerprint.isRecorded(snapshot, row));
+            .findCandidates(row -> !Fingerprint.isRecorded(snapshot, row));
     view.getCopyGroups().forEachUnconfirmedRow(rows::add);
     return view.getCopyGroups().selectActiveRows(rows).getCardinality();
   }

@@ -9,7 +9,11 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.read.LocalFiles;
+import hometree.scan.record.Records;
 import hometree.tree.TreeView;
+import hometree.tree.copies.CopyGroups;
+import hometree.tree.copies.RowMap;
+import java.util.function.IntConsumer;
 import hometree.tree.copies.CopyCandidates;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.rule.DirectoryResolver;
@@ -29,7 +33,7 @@ import org.roaringbitmap.RoaringBitmap;
  * so nothing is stored and a restart resumes the work. Not thread-safe, except as stated.
  */
 final class ComparisonQueue {
-  /** A search for work is followed by a pause this many times as long. */
+  /** A search reads every size once, so changes coalesce for this many times its duration. */
   private static final int PAUSE_FACTOR = 20;
 
   private static final long MAX_PAUSE_MILLIS = Duration.ofSeconds(30).toMillis();
@@ -51,6 +55,9 @@ final class ComparisonQueue {
    */
   private static final int MAX_CANDIDATES_BESIDE_GROUPS = 4096;
 
+  /** A search of this many new rows takes a few slices. */
+  private static final int MAX_URGENT_ROWS = 200_000;
+
   private static final long MIN_RETRY_MILLIS = Duration.ofSeconds(2).toMillis();
   private static final long MAX_RETRY_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -69,7 +76,7 @@ final class ComparisonQueue {
   /** The files with a withdrawn fingerprint, and the unverified ones with a digest. */
   final RoaringBitmap unverifiedRows = new RoaringBitmap();
 
-  /** Those of {@link #unverifiedRows} whose content version no recorded digest can confirm. */
+  /** The queued files that are unverified, and whose content version no digest can confirm. */
   final RoaringBitmap renewableRows = new RoaringBitmap();
 
   /**
@@ -93,6 +100,12 @@ final class ComparisonQueue {
    * would only make caches and pins fetch them again.
    */
   private final RoaringBitmap unmatchedRows = new RoaringBitmap();
+
+  /** The local files that were revised or hashed since {@link #searchedGroups}. */
+  private final RoaringBitmap rehashedRows = new RoaringBitmap();
+
+  /** The version of the groups that {@link #unconfirmedRows} covers. */
+  private @Nullable RowMap searchedGroups;
 
   private volatile @Nullable Search lastSearch;
   private long nextSearchMillis = Long.MIN_VALUE;
@@ -138,8 +151,10 @@ final class ComparisonQueue {
 
   /**
    * Queues new work if a search is due. Afterwards all rows are of the table of {@code snapshot}.
+   *
+   * @param isDeviceUrgent postpones a search of many rows, which cannot be sliced
    */
-  void updateRows(ReplicaSnapshot snapshot) {
+  void updateRows(ReplicaSnapshot snapshot, boolean isDeviceUrgent) {
     List<Id> volumes = listAvailableVolumes(snapshot);
     Search search = lastSearch;
     if (search != null && !search.isContinuedBy(snapshot, volumes)) {
@@ -160,8 +175,8 @@ final class ComparisonQueue {
     observedRowCount = snapshot.getRowCount();
     if (!isBehind(snapshot)) {
       lastSearch = volumes.isEmpty() ? null : new Search(snapshot, volumes, true);
-    } else if (startMillis >= nextSearchMillis
-        || startMillis - lastChangeMillis >= debounceMillis) {
+    } else if (!(isDeviceUrgent && snapshot.getRowCount() - getSearchedRowCount() > MAX_URGENT_ROWS)
+        && (startMillis >= nextSearchMillis || startMillis - lastChangeMillis >= debounceMillis)) {
       TreeView view = getView.get();
       if (view.getSnapshot().getTable().equals(snapshot.getTable())) {
         searchRows(view, volumes);
@@ -173,6 +188,18 @@ final class ComparisonQueue {
       nextSearchMillis = endMillis + pauseMillis;
       debounceMillis = Math.ceilDiv(pauseMillis, DEBOUNCE_DIVISOR);
     }
+  }
+
+  /** Returns the queue of {@code purpose}, which the caller may modify. */
+  RoaringBitmap getRows(Purpose purpose) {
+    return switch (purpose) {
+      case WITHDRAWAL -> unprovenRows;
+      case REQUESTED_DIGEST -> throw new IllegalArgumentException(purpose + " has no rows");
+      case FINGERPRINT -> candidateRows;
+      case STORAGE_CHECK -> uncheckedStorageRows;
+      case VERIFICATION -> unverifiedRows;
+      case CONFIRMATION -> unconfirmedRows;
+    };
   }
 
   boolean isEmpty() {
@@ -202,6 +229,8 @@ final class ComparisonQueue {
   void clearRows() {
     lastSearch = null;
     observedRowCount = 0;
+    searchedGroups = null;
+    rehashedRows.clear();
     candidateRows.clear();
     improbableRows.clear();
     unmatchedRows.clear();
@@ -222,46 +251,76 @@ final class ComparisonQueue {
     retryMillis = Long.MAX_VALUE;
   }
 
+  private int getSearchedRowCount() {
+    Search search = lastSearch;
+    return search == null ? 0 : search.snapshot().getRowCount();
+  }
+
   private void searchRows(TreeView view, List<Id> volumes) {
     ReplicaSnapshot snapshot = view.getSnapshot();
-    Search search = lastSearch;
     IntPredicate isLocal = new VolumeFilter(view, volumes);
-    int fromRow = search == null ? 0 : search.snapshot().getRowCount();
-    searchUnverifiedRows(snapshot, fromRow, isLocal);
+    int fromRow = getSearchedRowCount();
+    RoaringBitmap changedRows = findChangedFiles(snapshot, fromRow);
+    changedRows.stream()
+        .filter(isLocal)
+        .forEach(row -> {
+          queueIfUnverified(snapshot, row);
+          rehashedRows.add(row);
+        });
     searchUncheckedStorageRows(view, volumes);
-    CopyCandidates candidates = new CopyCandidates(snapshot, view.getColumns());
-    queueMatchedRows(snapshot, candidates);
-    RoaringBitmap nominatedRows =
-        candidates.findCandidates(
-            fromRow,
-            isLocal.and(row ->
-                !Fingerprint.isRecorded(snapshot, row)
-                    && Fingerprint.findWithdrawn(snapshot, row) == null));
-    candidateRows.or(nominatedRows);
-    improbableRows.or(nominatedRows);
-    improbableRows.andNot(candidates.selectProbableCopies(nominatedRows));
-    candidateRows.andNot(failedCandidateRows);
-    unconfirmedRows.clear();
+    CopyCandidates all = new CopyCandidates(snapshot, view.getColumns());
+    RoaringBitmap newRows = all.selectFiles(fromRow, _ -> true);
+    if (!unmatchedRows.isEmpty()) {
+      queueMatchedRows(all.restrictToSizes(RoaringBitmap.or(newRows, changedRows)));
+    }
+    queueCandidates(snapshot, all.restrictToSizes(newRows), isLocal);
     boolean includesGroups = candidateRows.getCardinality() <= MAX_CANDIDATES_BESIDE_GROUPS;
     if (includesGroups) {
-      view.getCopyGroups()
-          .forEachUnconfirmedRow(row -> {
-            if (isLocal.test(row) && !failedUnconfirmedRows.contains(row)) {
-              unconfirmedRows.add(row);
-            }
-          });
+      queueUnconfirmedRows(view.getCopyGroups(), isLocal);
     }
     lastSearch = new Search(snapshot, volumes, includesGroups);
   }
 
-  private void queueMatchedRows(ReplicaSnapshot snapshot, CopyCandidates candidates) {
-    unmatchedRows.andNot(
-        RoaringBitmap.bitmapOf(
-            unmatchedRows.stream().filter(row -> !snapshot.isLive(row)).toArray()));
+  private void queueCandidates(
+      ReplicaSnapshot snapshot, CopyCandidates candidates, IntPredicate isLocal) {
+    RoaringBitmap nominatedRows =
+        candidates.findCandidates(
+            isLocal.and(row ->
+                !Fingerprint.isRecorded(snapshot, row)
+                    && Fingerprint.findWithdrawn(snapshot, row) == null));
+    improbableRows.or(nominatedRows);
+    improbableRows.andNot(candidates.selectProbableCopies(nominatedRows));
+    nominatedRows.andNot(failedCandidateRows);
+    nominatedRows.andNot(candidateRows);
+    candidateRows.or(nominatedRows);
+    nominatedRows.stream().filter(row -> needsNewVersion(snapshot, row)).forEach(renewableRows::add);
+  }
+
+  private void queueUnconfirmedRows(CopyGroups groups, IntPredicate isLocal) {
+    IntConsumer updateRow =
+        row -> {
+          if (!groups.needsDigest(row)) {
+            unconfirmedRows.remove(row);
+          } else if (isLocal.test(row) && !failedUnconfirmedRows.contains(row)) {
+            unconfirmedRows.add(row);
+          }
+        };
+    if (searchedGroups == null) {
+      groups.forEachUnconfirmedRow(updateRow);
+    } else {
+      rehashedRows.or(groups.findChangedRows(searchedGroups));
+      rehashedRows.stream().forEach(updateRow);
+    }
+    rehashedRows.clear();
+    searchedGroups = groups.getVersion();
+  }
+
+  private void queueMatchedRows(CopyCandidates candidates) {
+    RoaringBitmap affectedRows = candidates.selectFiles(0, unmatchedRows::contains);
     RoaringBitmap rows =
         RoaringBitmap.or(
-            candidates.selectProbableCopies(unmatchedRows),
-            candidates.selectSampleMatches(unmatchedRows));
+            candidates.selectProbableCopies(affectedRows),
+            candidates.selectSampleMatches(affectedRows));
     unmatchedRows.andNot(rows);
     unverifiedRows.or(rows);
     renewableRows.or(rows);
@@ -294,8 +353,8 @@ final class ComparisonQueue {
         .forEach(uncheckedStorageRows::add);
   }
 
-  /** Examines the files that were revised or hashed from {@code fromRow} on. */
-  private void searchUnverifiedRows(ReplicaSnapshot snapshot, int fromRow, IntPredicate isLocal) {
+  /** Returns the files that were revised or hashed from {@code fromRow} on. */
+  private static RoaringBitmap findChangedFiles(ReplicaSnapshot snapshot, int fromRow) {
     RecordTable table = snapshot.getTable();
     RoaringBitmap fileRows = new RoaringBitmap();
     for (int row = fromRow; row < snapshot.getRowCount(); row++) {
@@ -311,22 +370,23 @@ final class ComparisonQueue {
         fileRows.add(fileRow);
       }
     }
-    fileRows.stream().filter(isLocal).forEach(row -> queueIfUnverified(snapshot, row));
+    return fileRows;
   }
 
   private void queueIfUnverified(ReplicaSnapshot snapshot, int row) {
-    RecordTable table = snapshot.getTable();
-    int record = table.getRecord(row);
     if (Fingerprint.findWithdrawn(snapshot, row) != null) {
-      Revision file = table.readWinner(row);
-      Id id = file.key().subject();
-      boolean needsNewVersion =
-          Fingerprint.findDigestTest(snapshot, id, file.contentVersion()) == null
-              && localFiles.findUnverified(id) != null;
-      (needsNewVersion ? unmatchedRows : unverifiedRows).add(row);
-    } else if (localFiles.findUnverified(table.getRecordId(record)) != null) {
+      (needsNewVersion(snapshot, row) ? unmatchedRows : unverifiedRows).add(row);
+    } else if (localFiles.findUnverified(Records.getId(snapshot.getTable(), row)) != null) {
       (Fingerprint.findCurrent(snapshot, row) == null ? unverifiedRows : unprovenRows).add(row);
     }
+  }
+
+  private boolean needsNewVersion(ReplicaSnapshot snapshot, int row) {
+    Id id = Records.getId(snapshot.getTable(), row);
+    return localFiles.findUnverified(id) != null
+        && Fingerprint.findDigestTest(
+                snapshot, id, snapshot.getTable().readWinner(row).contentVersion())
+            == null;
   }
 
   private static boolean isHashRow(RecordTable table, int row) {

@@ -3,6 +3,15 @@ package hometree.scan.compare;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.ReplicaSnapshot;
+import hometree.index.RecordTable;
+import hometree.scan.compare.HashingJobs.Outcome;
+import hometree.scan.record.Records;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -38,33 +47,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Records a fingerprint for each local file that may have a copy, and a digest for each whose
  * fingerprint equals another's. An unverified file that has a digest is hashed again, and keeps its
- * content version if that is equal. It has no thread: one caller at a time drives {@link #runStep}.
+ * content version if that is equal. It has no thread: one caller at a time drives {@link #runSlice}.
  * The other methods are thread-safe.
  */
 public final class CopyComparer {
-  private static final Logger LOG = LoggerFactory.getLogger(CopyComparer.class);
-
   /** A step ends in one commit, which every device receives and syncs to its disk. */
   private static final long STEP_MILLIS = 1000;
 
   private static final int MAX_RESULTS_PER_STEP = 4096;
-  private static final int BUFFER_BYTES = 256 << 10;
-
-  /** The kinds of work, most urgent first. */
-  private enum Purpose {
-    WITHDRAWAL,
-    REQUESTED_DIGEST,
-    FINGERPRINT,
-    STORAGE_CHECK,
-    VERIFICATION,
-    CONFIRMATION
-  }
-
-  /**
-   * Hashes {@code file}, and passes the digest to {@code onDigest} in the step that finishes it.
-   */
-  private record Job(
-      Revision file, FileHasher hasher, BiConsumer<ComparisonResults, byte[]> onDigest) {}
+  private static final int MAX_FILES_PER_BATCH = 512;
 
   private final Replica replica;
   private final LocalFiles localFiles;
@@ -75,9 +66,13 @@ public final class CopyComparer {
   private final NavigableSet<Id> requestedFiles = new ConcurrentSkipListSet<>();
 
   /** The jobs that a step left unfinished, so that a huge file delays only its own kind. */
-  private final Map<Purpose, Job> suspendedJobs = new EnumMap<>(Purpose.class);
+  private final Map<Purpose, HashingJobs.Job> suspendedJobs = new EnumMap<>(Purpose.class);
+
+  /** The step that a slice has left uncommitted. */
+  private @Nullable Step step;
 
   private volatile boolean isWorking;
+  private volatile boolean isRenewing;
 
   /**
    * Creates a comparer.
@@ -116,83 +111,69 @@ public final class CopyComparer {
         && !isWorking;
   }
 
+  /** Returns whether the tree is still changing, which other devices wait for. */
+  public boolean isRenewingVersions() {
+    return isRenewing;
+  }
+
   /** Works for up to about a second, and returns whether more work is ready. */
   public boolean runStep() {
+    return runSlice(() -> false);
+  }
+
+  /** As {@link #runStep}, but returns early once the thread-safe {@code isSliceOver} is true. */
+  public boolean runSlice(BooleanSupplier isSliceOver) {
     ReplicaSnapshot snapshot = replica.getSnapshot();
+    isRenewing = false;
     if (isPaused.getAsBoolean()
         || snapshot.getHousehold().retiredDevices().contains(replica.getDeviceId())) {
-      queue.releaseReplacedTable(snapshot);
+      if (step != null && !step.snapshot.getTable().equals(snapshot.getTable())) {
+        discardStep();
+      }
+      if (step == null) {
+        queue.releaseReplacedTable(snapshot);
+      }
       return false;
     }
-    unmarkedDisks.connectVolumes();
-    isWorking = findNextPurpose() != null || queue.isBehind(snapshot);
     try {
-      queue.updateRows(snapshot);
-      ReplicaSnapshot current = renewVersions(snapshot);
-      if (!current.getTable().equals(snapshot.getTable())) {
-        return true;
+      if (step == null) {
+        unmarkedDisks.connectVolumes();
+        isWorking = findNextPurpose() != null || queue.isBehind(snapshot);
+        queue.updateRows(snapshot, replica.environment.scheduler().getLoad().isUrgent());
+        ReplicaSnapshot current =
+            VersionRenewal.renewNextBatch(replica, snapshot, localFiles, queue);
+        isRenewing = !queue.renewableRows.isEmpty();
+        if (!current.getTable().equals(snapshot.getTable())
+            || (isRenewing && queue.unprovenRows.isEmpty())) {
+          return true;
+        }
+        step = findNextPurpose() == null ? null : new Step(current);
       }
-      return findNextPurpose() != null && new Step(current).runJobs();
+      return step != null && step.runJobs(isSliceOver);
     } catch (RuntimeException | Error e) {
-      queue.clearRows();
+      discardStep();
       queue.storageCheckVolumes.clear();
       throw e;
     } finally {
-      isWorking = findNextPurpose() != null;
+      isWorking = step != null || findNextPurpose() != null;
     }
   }
 
-  /**
-   * Gives queued files the new content versions that reading them would, and queues them for a
-   * fingerprint. After a wipe there are thousands, and a read takes a commit for each.
-   *
-   * @return a snapshot that has the new revisions
-   */
-  private ReplicaSnapshot renewVersions(ReplicaSnapshot snapshot) {
-    RoaringBitmap rows = queue.renewableRows.limit(MAX_RESULTS_PER_STEP);
-    queue.renewableRows.andNot(rows);
-    LocalFiles.StorageProbe probe = localFiles.createStorageProbe();
-    List<UnverifiedFile> files = new ArrayList<>();
-    for (int row : rows) {
-      Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
-      UnverifiedFile file = snapshot.isLive(row) ? localFiles.findUnverified(id) : null;
-      if (file != null && isReadable(probe, id)) {
-        files.add(file);
-      }
+  /** Makes the next search find the files again whose results are not committed. */
+  private void discardStep() {
+    if (step != null) {
+      step.repeatRequests();
     }
-    if (files.isEmpty()) {
-      return snapshot;
-    }
-    localFiles.renewVersions(files);
-    ReplicaSnapshot current = replica.getSnapshot();
-    files.stream()
-        .mapToInt(file -> current.findRow(RecordKey.ofEntity(file.id())))
-        .filter(row -> row >= snapshot.getRowCount())
-        .forEach(queue.candidateRows::add);
-    return current;
-  }
-
-  private static boolean isReadable(LocalFiles.StorageProbe probe, Id file) {
-    try {
-      Storage storage = probe.readStorage(file);
-      return storage != null && !storage.isPlaceholder();
-    } catch (HometreeException e) {
-      // The file's job reports the failure and defers it.
-      return false;
-    }
+    step = null;
+    queue.clearRows();
   }
 
   private @Nullable Purpose findNextPurpose() {
     for (Purpose purpose : Purpose.values()) {
       boolean isEmpty =
-          switch (purpose) {
-            case WITHDRAWAL -> queue.unprovenRows.isEmpty();
-            case REQUESTED_DIGEST -> requestedFiles.isEmpty();
-            case FINGERPRINT -> queue.candidateRows.isEmpty();
-            case STORAGE_CHECK -> queue.uncheckedStorageRows.isEmpty();
-            case VERIFICATION -> queue.unverifiedRows.isEmpty();
-            case CONFIRMATION -> queue.unconfirmedRows.isEmpty();
-          };
+          purpose == Purpose.REQUESTED_DIGEST
+              ? requestedFiles.isEmpty()
+              : queue.getRows(purpose).isEmpty();
       if (!isEmpty || suspendedJobs.containsKey(purpose)) {
         return purpose;
       }
@@ -204,9 +185,8 @@ public final class CopyComparer {
   private final class Step {
     private final ReplicaSnapshot snapshot;
     private final long deadlineMillis = monotonicMillis.getAsLong() + STEP_MILLIS;
-    private final LocalFiles.StorageProbe probe = localFiles.createStorageProbe();
-    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private final ComparisonResults results;
+    private HashingJobs jobs;
 
     /** The requested files that are newer than {@link #snapshot}. */
     private final List<Id> laterRequests = new ArrayList<>();
@@ -214,180 +194,150 @@ public final class CopyComparer {
     Step(ReplicaSnapshot snapshot) {
       this.snapshot = snapshot;
       this.results = new ComparisonResults(snapshot);
+      this.jobs = new HashingJobs(replica, snapshot, localFiles);
     }
 
     /** Returns whether work remains or its results may lead to more. */
-    boolean runJobs() {
+    boolean runJobs(BooleanSupplier isSliceOver) {
+      BooleanSupplier isExpired = () -> isDue() || isSliceOver.getAsBoolean();
       Purpose purpose;
-      while ((purpose = findNextPurpose()) != null
-          && results.getCount() < MAX_RESULTS_PER_STEP
-          && !isExpired()) {
-        Job job = suspendedJobs.remove(purpose);
-        Revision file = job != null ? job.file() : takeFile(purpose);
-        if (file != null && purpose == Purpose.WITHDRAWAL) {
-          results.addWithdrawal(file);
-        } else if (file != null) {
-          runJob(purpose, file, job);
-          if (purpose == Purpose.FINGERPRINT) {
-            retryIfRevised(file);
-          }
+      while ((purpose = findNextPurpose()) != null && getFreeResultCount() > 0 && !isDue()) {
+        HashingJobs.Job job = suspendedJobs.remove(purpose);
+        if (job != null) {
+          int[] rows = {snapshot.findRow(job.file().key())};
+          Id file = job.file().key().subject();
+          readFiles(
+              purpose, file, rows, (reader, _) -> reader.continueJob(job, isExpired), isExpired);
+        } else if (purpose == Purpose.WITHDRAWAL) {
+          withdrawFirstFingerprint();
+        } else {
+          readNextBatch(purpose, isExpired);
+        }
+        if (findNextPurpose() != null
+            && (isSliceOver.getAsBoolean() || isPaused.getAsBoolean())) {
+          return true;
         }
       }
-      requestedFiles.addAll(laterRequests);
-      // If the commit fails, these are hashed again. Otherwise the next step finds their digests.
-      requestedFiles.addAll(results.listDigestedFiles());
+      repeatRequests();
+      step = null;
       results.commit(replica, localFiles, queue);
       return findNextPurpose() != null || results.getCount() > 0;
     }
 
-    /**
-     * After a restore or a wipe, the first read gives a file a new content version. With the same
-     * size and mtime it is still a candidate, so it need not wait for the next search.
-     */
-    private void retryIfRevised(Revision file) {
-      Revision current = replica.getSnapshot().findWinner(file.key());
-      if (current != null
-          && !current.body().deleted()
-          && !current.contentVersion().equals(file.contentVersion())
-          && current.body().size() == file.body().size()
-          && current.body().modifiedMillis() == file.body().modifiedMillis()) {
-        runJob(Purpose.FINGERPRINT, current, null);
+    /** Without a commit, these files are hashed again. Otherwise the next step finds the digests. */
+    void repeatRequests() {
+      requestedFiles.addAll(laterRequests);
+      requestedFiles.addAll(results.listDigestedFiles());
+    }
+
+    private boolean isDue() {
+      return monotonicMillis.getAsLong() >= deadlineMillis;
+    }
+
+    private void withdrawFirstFingerprint() {
+      int row = queue.unprovenRows.first();
+      queue.unprovenRows.remove(row);
+      if (snapshot.isLive(row)) {
+        results.addWithdrawal(snapshot.getTable().readWinner(row));
       }
     }
 
-    private boolean isExpired() {
-      return monotonicMillis.getAsLong() >= deadlineMillis
-          || isPaused.getAsBoolean()
-          || replica.environment.scheduler().getLoad().hasNewBacklog();
+    private void readNextBatch(Purpose purpose, BooleanSupplier isExpired) {
+      RoaringBitmap queuedRows =
+          purpose == Purpose.REQUESTED_DIGEST ? takeRequestedRow() : queue.getRows(purpose);
+      int[] rows = listRowsOfFirstVolume(queuedRows);
+      if (rows.length == 0) {
+        return;
+      }
+      RoaringBitmap improbableRows =
+          RoaringBitmap.and(RoaringBitmap.bitmapOf(rows), queue.improbableRows);
+      int readCount =
+          readFiles(
+              purpose,
+              Records.getId(snapshot.getTable(), rows[0]),
+              rows,
+              (reader, row) ->
+                  reader.readFile(purpose, row, improbableRows.contains(row), isExpired), isExpired);
+      queuedRows.andNot(RoaringBitmap.bitmapOf(Arrays.copyOf(rows, readCount)));
     }
 
-    /** Removes the next file from its queue, and returns it unless it has been replaced. */
-    private @Nullable Revision takeFile(Purpose purpose) {
-      int row =
-          switch (purpose) {
-            case WITHDRAWAL -> removeFirst(queue.unprovenRows);
-            case REQUESTED_DIGEST -> takeRequestedRow();
-            case FINGERPRINT -> removeFirst(queue.candidateRows);
-            case STORAGE_CHECK -> removeFirst(queue.uncheckedStorageRows);
-            case VERIFICATION -> removeFirst(queue.unverifiedRows);
-            case CONFIRMATION -> removeFirst(queue.unconfirmedRows);
-          };
-      return row != NONE && snapshot.isLive(row) ? snapshot.getTable().readWinner(row) : null;
-    }
-
-    private int takeRequestedRow() {
+    private RoaringBitmap takeRequestedRow() {
       RecordKey file = RecordKey.ofEntity(requestedFiles.removeFirst());
       if (!Objects.equals(snapshot.findWinner(file), replica.getSnapshot().findWinner(file))) {
         laterRequests.add(file.subject());
-        return NONE;
+        return new RoaringBitmap();
       }
-      return snapshot.findRow(file);
+      int row = snapshot.findRow(file);
+      return row == NONE ? new RoaringBitmap() : RoaringBitmap.bitmapOf(row);
     }
 
-    private static int removeFirst(RoaringBitmap rows) {
-      int row = rows.first();
-      rows.remove(row);
-      return row;
+    /** Returns the first of {@code rows}, up to one that is on another volume. */
+    private int[] listRowsOfFirstVolume(RoaringBitmap rows) {
+      RecordTable table = snapshot.getTable();
+      int[] batch = rows.limit(Math.min(MAX_FILES_PER_BATCH, getFreeResultCount())).toArray();
+      Id firstVolume = batch.length < 2 ? null : findVolume(batch[0]);
+      for (int index = 1; index < batch.length; index++) {
+        if (firstVolume == null
+            || (table.getParentRecord(batch[index]) != table.getParentRecord(batch[index - 1])
+                && !firstVolume.equals(findVolume(batch[index])))) {
+          return Arrays.copyOf(batch, index);
+        }
+      }
+      return batch;
     }
 
-    private void runJob(Purpose purpose, Revision file, @Nullable Job suspended) {
-      int row = snapshot.findRow(file.key());
-      try {
-        Job job = suspended != null ? suspended : createJob(purpose, file, row);
-        if (job == null) {
-          return;
-        }
-        byte[] digest = job.hasher().continueHashing(localFiles, buffer, this::isExpired);
-        if (digest == null) {
-          suspendedJobs.put(purpose, job);
-        } else {
-          job.onDigest().accept(results, digest);
-        }
-      } catch (HometreeException e) {
-        LOG.debug("cannot hash file {}: {}", file.key().subject(), e.getMessage());
-        if (purpose != Purpose.REQUESTED_DIGEST && row != NONE) {
-          queue.deferRow(row, purpose == Purpose.CONFIRMATION);
-        }
-      }
+    private int getFreeResultCount() {
+      return MAX_RESULTS_PER_STEP - results.getCount();
     }
 
-    /** Returns null if the result is already recorded, or if reading would download the file. */
-    private @Nullable Job createJob(Purpose purpose, Revision file, int row) {
-      Id id = file.key().subject();
-      Fingerprint recorded = Fingerprint.findCurrent(snapshot, row);
-      Fingerprint withdrawn = Fingerprint.findWithdrawn(snapshot, row);
-      Predicate<byte[]> isExpected =
-          Fingerprint.findDigestTest(snapshot, id, file.contentVersion());
-      UnverifiedFile unverified = isExpected == null ? null : localFiles.findUnverified(id);
-      boolean isNeeded =
-          switch (purpose) {
-            case WITHDRAWAL -> false;
-            case REQUESTED_DIGEST ->
-                Digests.findDigest(snapshot, id, file.contentVersion()) == null;
-            case FINGERPRINT -> recorded == null;
-            case STORAGE_CHECK -> recorded != null && localFiles.findUnverified(id) == null;
-            case VERIFICATION -> unverified != null || withdrawn != null;
-            case CONFIRMATION -> recorded != null && !recorded.hasDigest();
-          };
-      Storage storage = isNeeded ? probe.readStorage(id) : null;
-      if (storage == null || storage.isPlaceholder()) {
-        return null;
-      }
-      // A fingerprint's timestamp says when the file was verified, so a correction hashes it too.
-      if (purpose == Purpose.STORAGE_CHECK
-          && hasStorage(Objects.requireNonNull(recorded), storage)) {
-        results.addBirthTime(file, storage);
-        return null;
-      }
-      if (isExpected != null && unverified != null) {
-        return new Job(
-            file,
-            FileHasher.ofUnverifiedFile(file, unverified),
-            (output, digest) -> {
-              if (!isExpected.test(digest)) {
-                localFiles.rejectVersion(id, file.contentVersion());
+    private @Nullable Id findVolume(int row) {
+      Records.Location location =
+          Records.findLocation(snapshot, Records.getId(snapshot.getTable(), row));
+      return location == null ? null : location.volume();
+    }
+
+    /**
+     * Reads {@code rows} in one task on the disk of {@code file}, because a change of threads costs
+     * more than reading a small file. Returns how many of them it has dealt with: at least one.
+     */
+    private int readFiles(
+        Purpose purpose, Id file, int[] rows, BiFunction<HashingJobs, Integer, Outcome> readRow, BooleanSupplier isExpired) {
+      HashingJobs reader = jobs;
+      Queue<Outcome> outcomes = new ConcurrentLinkedQueue<>();
+      AtomicBoolean isAbandoned = new AtomicBoolean();
+      boolean hasEnded =
+          localFiles.runOnDisk(file, () -> {
+            for (int index = 0; index < rows.length && !isAbandoned.get(); index++) {
+              Outcome outcome = readRow.apply(reader, rows[index]);
+              outcomes.add(outcome);
+              if (outcome instanceof HashingJobs.Job || isExpired.getAsBoolean()) {
                 return;
               }
-              output.addVerifiedFile(unverified, purpose == Purpose.FINGERPRINT);
-              if (withdrawn != null) {
-                output.addFingerprint(file, withdrawn, storage);
-              }
-              if (purpose == Purpose.REQUESTED_DIGEST) {
-                output.addDigest(file, digest);
-              }
-            });
+            }
+          });
+      isAbandoned.set(true);
+      List<Outcome> received = new ArrayList<>(outcomes);
+      if (!hasEnded) {
+        jobs = new HashingJobs(replica, snapshot, localFiles);
+        received.addAll(
+            Collections.nCopies(rows.length - received.size(), new HashingJobs.Failure()));
       }
-      FileHasher wholeFile = FileHasher.ofWholeFile(file);
-      if (purpose == Purpose.REQUESTED_DIGEST) {
-        return new Job(file, wholeFile, (output, digest) -> output.addDigest(file, digest));
+      for (int index = 0; index < received.size(); index++) {
+        recordOutcome(purpose, rows[index], received.get(index));
       }
-      if (recorded != null && (purpose != Purpose.STORAGE_CHECK || recorded.hasDigest())) {
-        return createFingerprintJob(file, storage, wholeFile, recorded::withDigest);
-      }
-      return file.body().size() <= Fingerprint.MAX_UNSAMPLED_BYTES
-          ? createFingerprintJob(
-              file,
-              storage,
-              wholeFile,
-              queue.improbableRows.contains(row)
-                  ? Fingerprint::ofSamples
-                  : Fingerprint::ofWholeFile)
-          : createFingerprintJob(file, storage, FileHasher.ofSamples(file), Fingerprint::ofSamples);
+      return received.size();
     }
 
-    private static boolean hasStorage(Fingerprint recorded, Storage storage) {
-      Fingerprint current =
-          recorded.withStorage(storage.inodeIdentity(), storage.isOnNetworkMount());
-      return current.inodeHash() == recorded.inodeHash()
-          && current.isOnNetworkMount() == recorded.isOnNetworkMount();
-    }
-
-    private static Job createFingerprintJob(
-        Revision file, Storage storage, FileHasher hasher, Function<byte[], Fingerprint> factory) {
-      return new Job(
-          file,
-          hasher,
-          (output, digest) -> output.addFingerprint(file, factory.apply(digest), storage));
+    private void recordOutcome(Purpose purpose, int row, Outcome outcome) {
+      switch (outcome) {
+        case HashingJobs.Completion completion -> completion.recorder().accept(results);
+        case HashingJobs.Job job -> suspendedJobs.put(purpose, job);
+        case HashingJobs.Failure _ -> {
+          if (purpose != Purpose.REQUESTED_DIGEST && row != NONE) {
+            queue.deferRow(row, purpose == Purpose.CONFIRMATION);
+          }
+        }
+      }
     }
   }
 }

@@ -113,6 +113,15 @@ public interface LocalFiles {
     return test.getAsBoolean();
   }
 
+  /**
+   * Runs {@code work} as one task of the disk of {@code file}, so that its calls on that disk need
+   * no change of threads. Returns false if the disk blocks; {@code work} may then still run.
+   */
+  default boolean runOnDisk(Id file, Runnable work) {
+    work.run();
+    return true;
+  }
+
   /** Returns the full scans that are running. Does no I/O. */
   List<ScanProgress> listRunningScans();
 

@@ -95,8 +95,7 @@ public final class VerifiedFiles implements LocalFiles {
 
   @Override
   public boolean testOnDisk(Id file, BooleanSupplier test) {
-    Records.Location location = Records.findLocation(replica.getSnapshot(), file);
-    ScannedVolume scanner = location == null ? null : scanners.get(location.volume());
+    ScannedVolume scanner = findScanner(file);
     return scanner != null
         && DiskQueue.callWithoutBlockedDisks(() -> {
           try {
@@ -105,6 +104,24 @@ public final class VerifiedFiles implements LocalFiles {
             return false;
           }
         });
+  }
+
+  @Override
+  public boolean runOnDisk(Id file, Runnable work) {
+    ScannedVolume scanner = findScanner(file);
+    if (scanner == null) {
+      return LocalFiles.super.runOnDisk(file, work);
+    }
+    try {
+      return scanner.getDiskQueue().runTask(() -> LocalFiles.super.runOnDisk(file, work));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private @Nullable ScannedVolume findScanner(Id file) {
+    Records.Location location = Records.findLocation(replica.getSnapshot(), file);
+    return location == null ? null : scanners.get(location.volume());
   }
 
   @Override
@@ -156,8 +173,7 @@ public final class VerifiedFiles implements LocalFiles {
 
   @Override
   public void rejectVersion(Id file, Id contentVersion) {
-    Records.Location location = Records.findLocation(replica.getSnapshot(), file);
-    ScannedVolume scanner = location == null ? null : scanners.get(location.volume());
+    ScannedVolume scanner = findScanner(file);
     if (scanner != null) {
       awaitCommand(scanner, scanner.rejectVersion(file, contentVersion));
     }

@@ -89,6 +89,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   private static final int LISTING_BYTES = 4096;
   private static final long EXT4_MAGIC = 0xef53;
+  private static final long XFS_MAGIC = 0x58465342;
   private static final long MSDOS_MAGIC = 0x4d44;
   private static final long EXFAT_MAGIC = 0x2011bab0;
   private static final long FUSE_MAGIC = 0x65735546;
@@ -99,10 +100,10 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   /** ext4, XFS, Btrfs, F2FS, ZFS and tmpfs, which only this kernel writes. */
   private static final Set<Long> LOCAL_MAGICS =
-      Set.of(EXT4_MAGIC, 0x58465342L, 0x9123683eL, 0xf2f52010L, 0x2fc12fc1L, 0x01021994L);
+      Set.of(EXT4_MAGIC, XFS_MAGIC, 0x9123683eL, 0xf2f52010L, 0x2fc12fc1L, 0x01021994L);
 
   /** ext2 to ext4, XFS and NFS, whose handles outlast a mount and name one use of an inode. */
-  private static final Set<Long> GENERATION_MAGICS = Set.of(EXT4_MAGIC, 0x58465342L, 0x6969L);
+  private static final Set<Long> GENERATION_MAGICS = Set.of(EXT4_MAGIC, XFS_MAGIC, 0x6969L);
 
   /** tmpfs, ramfs, hugetlbfs and overlayfs, where a sync may leave a mapped page writable. */
   private static final Set<Long> NO_WRITE_BACK_MAGICS =
@@ -115,6 +116,9 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(50);
 
   private static final Duration LEASE_POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** A disk that takes over a device number is mounted later, so its older files are durable. */
+  private static final Map<Long, ReadDurability> DURABILITIES_BY_DEVICE = new ConcurrentHashMap<>();
 
   private final byte[] root;
 
@@ -358,10 +362,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
       OpenFile file =
           new LinuxOpenFile(this, descriptor, path, NO_WRITE_BACK_MAGICS.contains(magic));
       awaitRunningWrite(descriptor, file);
-      // A power loss can zero unsynced bytes and keep the ctime, and a write through a shared
-      // mapping updates the ctime only if its page is clean. A failure is ignored, because
-      // read-only file systems have no fdatasync and the cached pages are still readable.
-      Syscall.FDATASYNC.invoke(descriptor, 0, 0, 0, 0);
+      syncFile(descriptor, path, magic);
       watchInode(descriptor, path, LOCAL_MAGICS.contains(magic));
       return file;
     } catch (IOException e) {
@@ -411,6 +412,19 @@ public final class LinuxFileSystem extends UnixFileSystem {
     long offset = file.readStatus().size();
     Syscall.LSEEK.invoke(descriptor, offset, SEEK_DATA, 0, 0);
     file.read(ByteBuffer.allocate(1), offset);
+  }
+
+  private static void syncFile(int descriptor, VolumePath path, long magic) throws IOException {
+    if (magic != EXT4_MAGIC && magic != XFS_MAGIC) {
+      ReadDurability.flushFile(descriptor);
+      return;
+    }
+    try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + 1)) {
+      ByteBuffer statx = statDescriptor(descriptor, buffer, path);
+      DURABILITIES_BY_DEVICE
+          .computeIfAbsent(statx.getLong(STX_DEV), _ -> new ReadDurability())
+          .syncFile(descriptor, readMillis(statx, STX_CTIME), statx.getLong(STX_SIZE));
+    }
   }
 
   private static void watchInode(int descriptor, VolumePath path, boolean isLocal)
