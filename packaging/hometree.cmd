@@ -18,6 +18,7 @@ rem Java before version 25 refuses these options, which have no other effect her
 set "version_check=-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching"
 set options=%version_check% "@%library%\jvm\common.options" "@%library%\jvm\%profile%.options" "@%library%\jvm\%profile%-gc.options"
 if "%profile%"=="server" set options=%options% "@%library%\jvm\device.options"
+if "%PROCESSOR_ARCHITECTURE%"=="AMD64" set options=%options% "@%library%\jvm\x86.options"
 if "%~1"=="put" set options=%options% "@%library%\jvm\hashing.options"
 if "%~1"=="backup" set options=%options% "@%library%\jvm\hashing.options"
 if defined HOMETREE_SERVICE goto start_service

@@ -34,6 +34,7 @@ exec_jvm() {
   [[ $OSTYPE != linux-gnu* ]] || export ROCKSDB_MUSL_LIBC=false
 
   local options=("@$options_directory/common.options" "@$options_directory/$jvm_profile.options")
+  [[ $OSTYPE != linux* || $HOSTTYPE != x86_64 ]] || options+=("@$options_directory/x86.options")
   if [[ ${command_name:-} =~ ^(serve|mount)$ ]]; then
     options+=("@$options_directory/device.options")
     # The JVM refuses a limit below the -Xms of that file.

@@ -6,9 +6,6 @@ cancels the hashing when PreferredCopyReader is closed. 0.4.0 reads every range 
 --control uses a file of 64 MiB.
 """
 
-# Expected failure: expected the ranges from the local copy
-# Attempts: 2
-
 from pathlib import Path
 
 from client_support import open_content, require

@@ -7,8 +7,6 @@ CopyVerifier.confirmCopy gets `owner_unreachable` for it, which refutes nothing.
 --control keeps the file.
 """
 
-# Expected failure: after the rescan; whereis counts 2
-
 from client_support import require
 from disk_support import IS_CONTROL, enter_mount_namespace, run_case, start_household, write_file
 from disks_support import mount_share, run_shell, wait_for_comparisons

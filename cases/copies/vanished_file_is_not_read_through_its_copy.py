@@ -6,8 +6,6 @@ Cause: MissingEntries.withdrawCopies withdraws the fingerprint, by which CopyFal
 --control keeps the file.
 """
 
-# Expected failure: expected the bytes of the confirmed copy
-
 from client_support import require
 from disk_support import IS_CONTROL, enter_mount_namespace, run_case, start_household, write_file
 from disks_support import mount_share, run_shell, wait_for_comparisons

@@ -28,7 +28,6 @@ SLOT_COUNT = 100
 MAX_VERSIONS = 1000
 REQUEST_TIMEOUT_S = 70
 CONVERGENCE_TIMEOUT_S = 60
-FILE_SIZES = itertools.count(2000)
 COMPARED_FIELDS = ("id", "name", "type", "size", "modified", "taken", "revision")
 
 
@@ -172,12 +171,9 @@ class Member:
         self.volume.mkdir(parents=True)
 
     def create_files(self, directory_name: str, file_count: int) -> None:
-        """Only a tenth share a size. Comparing all would keep the device writing for minutes after the load."""
         (self.volume / directory_name).mkdir(parents=True)
         for index in range(file_count):
-            with open(self.volume / directory_name / f"{index:05}.txt", "w") as file:
-                file.write(f"{directory_name} {index}")
-                file.truncate(next(FILE_SIZES) if index % 10 else 20)
+            (self.volume / directory_name / f"{index:05}.txt").write_text(f"{directory_name} {index}")
 
     def list_entries(self, path: str) -> list[dict]:
         return request_json(self.device, "GET", "list", path=path, limit=10_000, annotations="true")["entries"]
@@ -251,28 +247,21 @@ def receive_content(device: Device, event: Event, get_expected: Callable[[int], 
 
 
 def record_convergence(recorder: Recorder, members: list[Member], searches: Iterable[dict] = ()) -> None:
-    """Waits until the members' digests and session tokens have been equal twice, 2 s apart.
-
-    Comparing copies writes records too, so the final states are read once that has ended as well.
-    """
-    def read_state(may_compare: bool) -> object:
+    """Waits until the members' digests and session tokens have been equal twice, 2 s apart."""
+    def read_state() -> object:
         with contextlib.suppress(RequestFailure):
             statuses = [request_json(member.device, "GET", "status") for member in members]
             states = {(status["state"], status["scanning"], status["tree_digest"], status["session"])
                       for status in statuses}
-            if not may_compare and any(status["comparing"] for status in statuses):
-                return None
             return len(states) == 1 and statuses[0]["state"] == "ready" and not statuses[0]["scanning"] and states
         return None
 
-    def is_stable(may_compare: bool) -> bool:
-        return bool(state := read_state(may_compare)) and not time.sleep(2) and read_state(may_compare) == state
+    def is_stable() -> bool:
+        return bool(state := read_state()) and not threading.Event().wait(2) and read_state() == state
 
     with recorder.record_event("convergence", client="computers") as event:
-        event["is_converged"] = wait_until(lambda: is_stable(True), CONVERGENCE_TIMEOUT_S)
+        event["is_converged"] = wait_until(is_stable, CONVERGENCE_TIMEOUT_S)
         event["statuses"] = [member.device.get_status() for member in members if member.device.process.poll() is None]
-    with recorder.record_event("convergence", client="comparisons") as event:
-        event["is_converged"] = wait_until(lambda: is_stable(False), 2 * CONVERGENCE_TIMEOUT_S)
     for member in members:
         recorder.add_event("process", client=member.name, exit_status=member.device.process.poll())
         member.record_final_state(searches)

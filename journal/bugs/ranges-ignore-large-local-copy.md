@@ -6,6 +6,6 @@
 
 **Cause.** [A copy above 64 MiB is hashed in the background](../proved-copies.md#reading-through-a-copy) while the owner serves. The end of each request cancels that, and the next starts from byte 0.
 
-**Fix.** Open. Hashing that outlasts its request would make a look at the headers of a directory of videos read all of them, so it has to be resumable.
+**Fix.** `SharedHashing` keeps the progress for a minute, and each request adds at least 16 MiB. Once at most 64 MiB remain, a request waits for them, as it does for a small file. Hashing that outlasts its request without a bound would make a look at the headers of a directory of videos read all of them.
 
-**Test.** `ranges_ignore_large_local_copy.py`, an expected failure.
+**Test.** `ranges_ignore_large_local_copy.py` and `SharedHashingTest`.

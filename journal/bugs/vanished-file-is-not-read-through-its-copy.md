@@ -6,6 +6,6 @@
 
 **Cause.** [A vanished file loses its fingerprint](vanished-file-stays-confirmed-copy.md), which both makes it a copy of other files and finds its own copies.
 
-**Fix.** Open. The copy is readable at its own path.
+**Fix.** A withdrawn fingerprint retains its value. For a file that is [marked as vanished](vanished-file-counts-beside-its-backup.md), a read finds the files with that digest in its chain. The file itself stays out of their group.
 
-**Test.** `vanished_file_is_not_read_through_its_copy.py`, an expected failure.
+**Test.** `vanished_file_is_not_read_through_its_copy.py`.

@@ -151,6 +151,12 @@ public final class Fields {
    */
   public static final String BIRTH_TIME = "birth_time";
 
+  /**
+   * On a file with a digest: its disk lacks {@link Body#contentVersion}, but nothing proves a
+   * deletion. It is removed once the file has been hashed again. The value is empty.
+   */
+  public static final String VANISHED = "vanished";
+
   /** On a volume: the record's existence retires the volume, whatever its revisions say. */
   public static final String RETIRED = "retired";
 

@@ -50,13 +50,18 @@ public interface ChunkReader extends AutoCloseable {
     long position = 0;
     while (position < size) {
       if (isCancelled.getAsBoolean()) {
-        throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "its hashing was cancelled");
+        throw SharedHashing.createCancellation();
       }
-      ChunkRun run = read(position, position + ChunkRun.MAX_BYTES);
-      digest.update(run.data(), (int) (position - run.position()), (int) (run.getEnd() - position));
-      position = run.getEnd();
+      position = updateDigest(digest, position);
     }
     return digest.digest();
+  }
+
+  /** Adds one run from {@code position} to {@code digest}, and returns its end. */
+  default long updateDigest(MessageDigest digest, long position) {
+    ChunkRun run = read(position, position + ChunkRun.MAX_BYTES);
+    digest.update(run.data(), (int) (position - run.position()), (int) (run.getEnd() - position));
+    return run.getEnd();
   }
 
   @Override

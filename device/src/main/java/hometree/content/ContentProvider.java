@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ public final class ContentProvider {
   private final ThumbnailCache thumbnails;
   private final ServedChecksums checksums = new ServedChecksums(CHECKSUM_CAPACITY_BYTES);
   private final CopyVerifier copyVerifier;
+  final SharedHashing hashing = new SharedHashing();
   volatile BackupSource backups = BackupSource.NONE;
 
   ContentProvider(
@@ -160,7 +162,7 @@ public final class ContentProvider {
   public byte[] verifyDigest(ContentKey key) {
     ListedFile file = resolveAttached(key.file(), key.version());
     return VerificationRecorder.verifyFile(
-        replica, localFiles, file.revision(), () -> hashFile(key));
+        replica, localFiles, file.revision(), () -> hashWith(key, reader -> reader.computeDigest(key.size())));
   }
 
   private byte[] hashFile(ContentKey key) {
@@ -168,8 +170,12 @@ public final class ContentProvider {
   }
 
   byte[] hashFile(ContentKey key, BooleanSupplier isCancelled) {
+    return hashWith(key, reader -> hashing.computeDigest(key, reader, isCancelled));
+  }
+
+  private byte[] hashWith(ContentKey key, Function<ChunkReader, byte[]> hasher) {
     try (ChunkReader reader = openAttached(key).reader()) {
-      byte[] value = reader.computeDigest(key.size(), isCancelled);
+      byte[] value = hasher.apply(reader);
       ReplicaSnapshot snapshot = replica.getSnapshot();
       Predicate<byte[]> isExpected =
           Fingerprint.findDigestTest(snapshot, key.file(), key.version());

@@ -22,6 +22,7 @@ import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.copies.VanishedFiles;
 import hometree.tree.service.Tree;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -136,7 +137,10 @@ final class CopyFallback {
         new PreferredCopyReader(
             original.reader(),
             copyOpener,
-            isHashedPromptly(file) ? Runnable::run : SystemTaskRunner.BLOCKING_EXECUTOR));
+            verifier.countUnhashedBytes(localCopies.getFirst().file().getKey())
+                    <= MAX_PROMPTLY_HASHED_BYTES
+                ? Runnable::run
+                : SystemTaskRunner.BLOCKING_EXECUTOR));
   }
 
   private static boolean isHashedPromptly(ListedFile file) {
@@ -272,7 +276,7 @@ final class CopyFallback {
       ListedFile file, ListedFile copy, Revision current, Supplier<byte[]> digestLoader) {
     ReplicaSnapshot snapshot = tree.getView().getSnapshot();
     int row = findFingerprintedRow(snapshot, file.getKey().file(), file.getKey().version());
-    Fingerprint expected = row == NONE ? null : Fingerprint.findCurrent(snapshot, row);
+    Fingerprint expected = row == NONE ? null : VanishedFiles.findLastFingerprint(snapshot, row);
     ContentKey key = ContentKey.of(current);
     if (expected == null
         || key.size() != file.getKey().size()
@@ -315,9 +319,17 @@ final class CopyFallback {
   }
 
   private List<Copy> listReachableCopies(TreeView view, ContentKey key) {
-    return findFingerprintedRow(view.getSnapshot(), key.file(), key.version()) == NONE
-        ? List.of()
-        : listReachableCopies(view.getCopyGroups(), key.file(), key.version(), Integer.MAX_VALUE);
+    int row = findFingerprintedRow(view.getSnapshot(), key.file(), key.version());
+    if (row == NONE) {
+      return List.of();
+    }
+    CopyGroups groups = view.getCopyGroups();
+    return selectReachable(
+        groups,
+        row,
+        VanishedFiles.hasVanished(view.getSnapshot(), row)
+            ? groups.listCopiesOfVanishedFile(row)
+            : groups.getOtherMembers(row, Integer.MAX_VALUE));
   }
 
   private List<Copy> listLikelyCopies(TreeView view, ContentKey key) {
@@ -356,7 +368,7 @@ final class CopyFallback {
   private static int findFingerprintedRow(ReplicaSnapshot snapshot, Id file, Id version) {
     int row = snapshot.findRow(RecordKey.ofEntity(file));
     return row != NONE
-            && Fingerprint.findCurrent(snapshot, row) != null
+            && VanishedFiles.findLastFingerprint(snapshot, row) != null
             && snapshot.getTable().readWinner(row).contentVersion().equals(version)
         ? row
         : NONE;

@@ -11,12 +11,14 @@ import hometree.model.RecordKey;
 import hometree.replica.Replica;
 import hometree.scan.read.LocalFiles;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.copies.VanishedFiles;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
 /** Proves that this device's disks still hold what counts as a copy. Thread-safe. */
@@ -30,7 +32,6 @@ public final class CopyVerifier {
   private final LocalFiles localFiles;
   private final ContentProvider provider;
   private final ServedChecksums checksums;
-  private final Map<Id, CompletableFuture<Boolean>> runningHashes = new ConcurrentHashMap<>();
 
   /** By content version, oldest first. Guarded by this. */
   private final SequencedMap<Id, Deadline> digestExpiries = new LinkedHashMap<>();
@@ -48,26 +49,23 @@ public final class CopyVerifier {
    * recorded, the file gets a new content version and this fails with {@code REVISION_CHANGED}.
    */
   public byte[] hashCopy(ContentKey key, BooleanSupplier isCancelled) {
-    CompletableFuture<Boolean> completion = new CompletableFuture<>();
-    CompletableFuture<Boolean> running;
-    while ((running = runningHashes.putIfAbsent(key.version(), completion)) != null) {
-      running.join();
+    byte[] recorded = Fingerprint.findSha256(replica.getSnapshot(), key.file(), key.version());
+    if (recorded == null) {
+      return provider.computeDigest(key);
     }
-    try {
-      byte[] recorded = Fingerprint.findSha256(replica.getSnapshot(), key.file(), key.version());
-      if (recorded == null) {
-        return provider.computeDigest(key);
-      }
-      if (checksums.isHashed(key) || (wasHashedRecently(key) && !provider.mayHideWrites(key))) {
-        return recorded;
-      }
-      byte[] digest = provider.hashFile(key, isCancelled);
-      rememberHash(key);
-      return digest;
-    } finally {
-      runningHashes.remove(key.version());
-      completion.complete(true);
+    if (checksums.isHashed(key) || (wasHashedRecently(key) && !provider.mayHideWrites(key))) {
+      return recorded;
     }
+    byte[] digest = provider.hashFile(key, isCancelled);
+    rememberHash(key);
+    return digest;
+  }
+
+  /** Estimates how many bytes {@link #hashCopy} would read. Does no I/O. */
+  long countUnhashedBytes(ContentKey key) {
+    return checksums.isHashed(key) || wasHashedRecently(key)
+        ? 0
+        : provider.hashing.countRemainingBytes(key);
   }
 
   /**
@@ -75,7 +73,7 @@ public final class CopyVerifier {
    * OWNER_UNREACHABLE} if its disk is absent or failing, and with another code if it is no copy.
    */
   public void confirmCopy(ContentKey key) {
-    boolean wasCompared = isCompared(key);
+    boolean wasCompared = hasProperty(key, Fingerprint::isRecorded);
     if (!provider.resolveAttached(key.file(), key.version()).getKey().equals(key)) {
       throw ContentProvider.createChangeFailure(key);
     }
@@ -84,7 +82,10 @@ public final class CopyVerifier {
         localFiles.open(key.file(), key.version()).close();
       }
     } catch (HometreeException e) {
-      throw wasCompared && !isCompared(key) ? ContentProvider.createChangeFailure(key) : e;
+      boolean isWithdrawn = wasCompared && !hasProperty(key, Fingerprint::isRecorded);
+      throw isWithdrawn || hasProperty(key, VanishedFiles::hasVanished)
+          ? ContentProvider.createChangeFailure(key)
+          : e;
     }
   }
 
@@ -110,10 +111,10 @@ public final class CopyVerifier {
     }
   }
 
-  private boolean isCompared(ContentKey key) {
+  private boolean hasProperty(ContentKey key, BiPredicate<ReplicaSnapshot, Integer> rowTest) {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     int row = snapshot.findRow(RecordKey.ofEntity(key.file()));
-    return row != RecordTable.NONE && Fingerprint.isRecorded(snapshot, row);
+    return row != RecordTable.NONE && rowTest.test(snapshot, row);
   }
 
   private synchronized boolean wasHashedRecently(ContentKey key) {

@@ -79,6 +79,9 @@ public final class BackupCopies {
     for (Id volume : findGroupVolumes(groups, fileRow)) {
       devices.add(groups.context.getHolder(snapshot.getTable().findRecord(volume)).device());
     }
+    if (VanishedFiles.hasVanished(snapshot, fileRow) && !groups.isGrouped(fileRow)) {
+      return devices.size();
+    }
     boolean isOnActiveDevice = false;
     for (GroupingContext.Holder holder : groups.context.findHolders(groups.getMembers(fileRow))) {
       if (holder != null && holder.isActive()) {
@@ -107,6 +110,11 @@ public final class BackupCopies {
       }
       return countsByMember.remove(row);
     };
+  }
+
+  /** Returns whether a property {@code field} affects {@link #countDevices} beside the groups. */
+  public static boolean isCountedField(String field) {
+    return isCopyField(field) || field.equals(Fields.VANISHED);
   }
 
   public static boolean isCopyField(String field) {

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -190,23 +191,33 @@ public final class CopyGroups {
     return others.toIntArray();
   }
 
-  /** Returns whether two members of one group have the same recorded digest. */
+  /** Returns whether {@code otherRow} has the size and last recorded digest of {@code row}. */
   public boolean areConfirmed(int row, int otherRow) {
-    Fingerprint fingerprint = Fingerprint.findCurrent(getSnapshot(), row);
+    RecordTable table = getSnapshot().getTable();
+    Fingerprint fingerprint = VanishedFiles.findLastFingerprint(getSnapshot(), row);
     return fingerprint != null
+        && table.getSize(row) == table.getSize(otherRow)
         && fingerprint.isConfirmedBy(Fingerprint.findCurrent(getSnapshot(), otherRow));
   }
 
   /** Returns up to {@code limit} files that only a missing digest keeps out of this row's group. */
   public int[] listLikelyCopies(int row, int limit) {
+    return streamEqualSamples(row).filter(other -> isLikelyCopy(row, other)).limit(limit).toArray();
+  }
+
+  /** Returns the confirmed copies of a {@linkplain VanishedFiles vanished} file. May wait. */
+  public int[] listCopiesOfVanishedFile(int row) {
+    return streamEqualSamples(row).filter(other -> areConfirmed(row, other)).toArray();
+  }
+
+  /** Returns the newest other files whose samples may be those of {@code row}. */
+  private IntStream streamEqualSamples(int row) {
     ReplicaSnapshot snapshot = getSnapshot();
     RecordTable table = snapshot.getTable();
     return copyIndex
         .listChainRows(snapshot.findPropertyRow(table.getRecord(row), Fields.FINGERPRINT), snapshot)
         .map(propertyRow -> snapshot.findRow(table.getParentRecord(propertyRow)))
-        .filter(other -> other != NONE && snapshot.isLive(other) && isLikelyCopy(row, other))
-        .limit(limit)
-        .toArray();
+        .filter(other -> other != NONE && snapshot.isLive(other) && other != row);
   }
 
   /** Returns whether two files have equal sizes and samples, and one of them awaits its digest. */

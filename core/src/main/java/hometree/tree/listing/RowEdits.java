@@ -49,7 +49,7 @@ final class RowEdits {
           String key = field.startsWith(Fields.EDGE_PREFIX) ? Fields.EDGE_PREFIX : field;
           AnnotationIndex.addSubjects(
               table, row, field, recordsByField.computeIfAbsent(key, _ -> new RoaringBitmap()));
-        } else if (BackupCopies.isCopyField(field)) {
+        } else if (BackupCopies.isCountedField(field)) {
           recordsByField
               .computeIfAbsent(field, _ -> new RoaringBitmap())
               .add(table.getParentRecord(row));

@@ -2,6 +2,7 @@ package hometree.tree.rule;
 
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
+import hometree.tree.copies.BackupCopies;
 import hometree.model.HometreeException;
 import java.util.List;
 import java.util.Set;
@@ -132,7 +133,7 @@ public final class Rule {
     boolean readsBackups = countsCopies();
     return field ->
         field.equals(Fields.HIDDEN)
-            || (readsBackups && field.startsWith(Fields.BACKUP_COPY_PREFIX))
+            || (readsBackups && BackupCopies.isCountedField(field))
             || field.startsWith(Fields.EDGE_PREFIX)
             || tagGlobs.stream().anyMatch(glob -> PropertyFilter.matchesTag(glob, field))
             || (readsRating && field.equals(Fields.RATING))

@@ -16,6 +16,7 @@ import hometree.tree.copies.RowMap;
 import java.util.function.IntConsumer;
 import hometree.tree.copies.CopyCandidates;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.copies.VanishedFiles;
 import hometree.tree.rule.DirectoryResolver;
 import java.time.Duration;
 import java.util.HashSet;
@@ -73,7 +74,7 @@ final class ComparisonQueue {
   /** The unverified files with a fingerprint that another host or an earlier release has left. */
   final RoaringBitmap unprovenRows = new RoaringBitmap();
 
-  /** The files with a withdrawn fingerprint, and the unverified ones with a digest. */
+  /** The files that have vanished or have a withdrawn fingerprint, and the unverified ones with a digest. */
   final RoaringBitmap unverifiedRows = new RoaringBitmap();
 
   /** The queued files that are unverified, and whose content version no digest can confirm. */
@@ -378,6 +379,8 @@ final class ComparisonQueue {
       (needsNewVersion(snapshot, row) ? unmatchedRows : unverifiedRows).add(row);
     } else if (localFiles.findUnverified(Records.getId(snapshot.getTable(), row)) != null) {
       (Fingerprint.findCurrent(snapshot, row) == null ? unverifiedRows : unprovenRows).add(row);
+    } else if (VanishedFiles.hasVanished(snapshot, row)) {
+      unverifiedRows.add(row);
     }
   }
 
@@ -391,7 +394,7 @@ final class ComparisonQueue {
 
   private static boolean isHashRow(RecordTable table, int row) {
     String field = table.getField(table.getRecord(row));
-    return field.equals(Fields.FINGERPRINT) || field.equals(Fields.SHA256);
+    return field.equals(Fields.FINGERPRINT) || field.equals(Fields.SHA256) || field.equals(Fields.VANISHED);
   }
 
   private List<Id> listAvailableVolumes(ReplicaSnapshot snapshot) {

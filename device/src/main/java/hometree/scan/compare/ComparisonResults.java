@@ -13,11 +13,13 @@ import hometree.scan.read.LocalFiles.Storage;
 import hometree.scan.read.LocalFiles.UnverifiedFile;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.copies.VanishedFiles;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** What one step of a {@link CopyComparer} has found. Not thread-safe. */
@@ -48,6 +50,15 @@ final class ComparisonResults {
             .withStorage(storage.inodeIdentity(), storage.isOnNetworkMount())
             .encodeBody(file.contentVersion()));
     addBirthTime(file, storage);
+    addReturn(file.key().subject());
+  }
+
+  /** Removes the mark of a vanished {@code file}, which has been read again. */
+  private void addReturn(Id file) {
+    if (VanishedFiles.hasVanished(snapshot, findRow(file))) {
+      RecordKey key = new RecordKey(file, Fields.VANISHED);
+      properties.put(key, Objects.requireNonNull(snapshot.findWinner(key)).body().asDeleted());
+    }
   }
 
   void addBirthTime(Revision file, Storage storage) {
@@ -71,6 +82,7 @@ final class ComparisonResults {
   /** Adds a file that has its recorded digest. With {@code isCandidate}, it needs a fingerprint. */
   void addVerifiedFile(UnverifiedFile file, boolean isCandidate) {
     verifiedFiles.add(file);
+    addReturn(file.id());
     if (isCandidate) {
       verifiedCandidates.add(file.id());
     }
@@ -110,7 +122,7 @@ final class ComparisonResults {
       boolean isUnverified = localFiles.findUnverified(key.subject()) != null;
       if (key.field().equals(Fields.FINGERPRINT) && body.deleted() != isUnverified) {
         skippedFiles.add(key.subject());
-      } else {
+      } else if (!key.field().equals(Fields.VANISHED) || !isUnverified) {
         Digests.putIfCurrent(transaction, key, body);
       }
     });

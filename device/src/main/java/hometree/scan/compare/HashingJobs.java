@@ -10,6 +10,7 @@ import hometree.scan.read.LocalFiles.Storage;
 import hometree.scan.read.LocalFiles.UnverifiedFile;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.copies.VanishedFiles;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -122,7 +123,7 @@ final class HashingJobs {
           case REQUESTED_DIGEST -> Digests.findDigest(snapshot, id, file.contentVersion()) == null;
           case FINGERPRINT -> recorded == null;
           case STORAGE_CHECK -> recorded != null && unverified == null;
-          case VERIFICATION -> isExpected != null || withdrawn != null;
+          case VERIFICATION -> isExpected != null || withdrawn != null || VanishedFiles.hasVanished(snapshot, row);
           case CONFIRMATION -> recorded != null && !recorded.hasDigest();
         };
     Storage storage = isNeeded ? probe.readStorage(id) : null;

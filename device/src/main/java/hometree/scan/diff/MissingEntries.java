@@ -21,7 +21,9 @@ import hometree.scan.record.Directory;
 import hometree.scan.record.Records;
 import hometree.scan.volume.AbsenceEvidence;
 import hometree.scan.volume.UnconfirmedDisks;
+import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.copies.VanishedFiles;
 import hometree.tree.identity.Exclusions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -250,15 +252,32 @@ final class MissingEntries {
       int row = rows.popInt();
       if (table.getType(row) == RecordType.DIRECTORY) {
         snapshot.forEachChild(table.getRecord(row), rows::add);
-      } else if (snapshot.isLive(row) && Fingerprint.isRecorded(snapshot, row)) {
-        Id file = Records.getId(table, row);
-        Baseline baseline = context.baselines().find(file);
-        if (baseline != null && !context.batch().isPending(file)) {
-          context.batch().putBaseline(file, baseline.withFlag(Baseline.UNVERIFIED));
-          context.batch().commitIfDue();
-        }
+      } else if (snapshot.isLive(row)) {
+        withdrawFile(snapshot, row);
       }
     }
+  }
+
+  private void withdrawFile(ReplicaSnapshot snapshot, int row) {
+    Id file = Records.getId(snapshot.getTable(), row);
+    Id version = snapshot.getTable().readWinner(row).contentVersion();
+    boolean needsMark =
+        Fingerprint.findDigestTest(snapshot, file, version) != null
+            && !VanishedFiles.hasVanished(snapshot, row);
+    Baseline baseline = context.baselines().find(file);
+    if (!(needsMark || Fingerprint.isRecorded(snapshot, row)) || context.batch().isPending(file)) {
+      return;
+    }
+    if (baseline != null) {
+      context.batch().putBaseline(file, baseline.withFlag(Baseline.UNVERIFIED));
+    }
+    if (needsMark) {
+      context
+          .batch()
+          .putResolved(
+              new RecordKey(file, Fields.VANISHED), Digests.encodeBody(version, new byte[0]));
+    }
+    context.batch().commitIfDue();
   }
 
   /** A mount point that was removed with its parent keeps its entries too. */

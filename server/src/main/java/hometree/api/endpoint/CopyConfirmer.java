@@ -17,6 +17,7 @@ import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import hometree.tree.copies.BackupCopies;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.copies.VanishedFiles;
 import hometree.tree.report.Copies;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,7 +130,9 @@ final class CopyConfirmer {
         String.valueOf(copy.path()),
         () -> checks.isCopyRefuted(key),
         snapshot ->
-            isListed(snapshot, key) && Objects.equals(snapshot.findWinner(fingerprint), recorded));
+            isListed(snapshot, key)
+                && Objects.equals(snapshot.findWinner(fingerprint), recorded)
+                && !VanishedFiles.hasVanished(snapshot, findRow(snapshot, key.file())));
   }
 
   private Claim describeBackup(TreeView view, Id volume, ContentKey key) {

@@ -1,0 +1,11 @@
+# SHA-256 fell to 6 MB/s on an Intel processor
+
+**Found by.** The independent test of scale and limits.
+
+**Symptom.** With SHA instructions, AVX-512 and Temurin 25.0.3, `put` fell from over 200 MB/s to 6 MB/s after about 1 GB. 1.1 GB took 69 s, and 3.3 s with `-XX:UseAVX=2`.
+
+**Cause.** Inferred: optimized code leaves the upper halves of the vector registers dirty, and the JVM's SHA-256 stub has legacy SSE instructions.
+
+**Fix.** The launchers pass `-XX:UseAVX=2` to every command on x86-64 under Linux and Windows, so it covers each caller. The AMD processors on which the fix was written do not show the fault, so the only evidence is the finder's measurement.
+
+**Test.** `jvm_uses_avx_512.py` reads the JVM's setting for three commands. It cannot show the rate.
