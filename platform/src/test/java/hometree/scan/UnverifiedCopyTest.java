@@ -15,6 +15,7 @@ import hometree.tree.TreeView;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.report.Copies;
 import hometree.tree.service.Tree;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +100,44 @@ class UnverifiedCopyTest extends IdentityTestBase {
           .isNotEqualTo(laptop.findEntry(Integer.toString(number)).contentVersion());
       assertThat(Fingerprint.findCurrent(snapshot, snapshot.findRow(renewed.key()))).isNotNull();
     }
+  }
+
+  /** The tree must stop changing soon after a scan, however long the hashing takes. */
+  @Test
+  void uncomparedFilesAreRenewedBeforeTheFirstIsHashed() throws Exception {
+    List<String> paths = createRenamedCopies();
+
+    runComparer(laptop, comparer -> comparer.runSlice(() -> true));
+    List<Revision> renewed = paths.stream().map(laptop::findEntry).toList();
+    compareFiles(laptop);
+
+    assertThat(paths.stream().map(laptop::findEntry)).isEqualTo(renewed);
+    assertThat(countCopies(laptop)).isEqualTo(2 + paths.size());
+  }
+
+  /** No digest can describe a content version whose bytes may have changed. */
+  @Test
+  void comparisonKeepsTheRevisionOfARenamedFileWithoutADigest() throws Exception {
+    List<String> paths = createRenamedCopies();
+    List<Revision> scanned = paths.stream().map(laptop::findEntry).toList();
+
+    compareFiles(laptop);
+
+    KnownIssues.expectFailure(
+        "a renewed file",
+        () -> assertThat(paths.stream().map(laptop::findEntry)).as("a renewed file").isEqualTo(scanned));
+  }
+
+  private List<String> createRenamedCopies() throws Exception {
+    List<String> names = List.of("x", "y", "z");
+    runScript("for name in x y z; do cp disk/a disk/$name; done");
+    laptop.rescan();
+    Thread.sleep(20);
+    for (String name : names) {
+      moveEntry(name, name + "2");
+    }
+    laptop.rescan();
+    return names.stream().map(name -> name + "2").toList();
   }
 
   /** Release 0.2.0 leaves this state, as does a fingerprint that arrives from the previous host. */

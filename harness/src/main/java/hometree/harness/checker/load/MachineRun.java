@@ -32,6 +32,9 @@ public final class MachineRun {
   /** The slower devices are still reading from this one after it has finished. */
   private static final Duration EXIT_TIME = CONTENT_TIME.plusSeconds(75);
 
+  /** No device is sampled after another may have exited. */
+  private static final Duration EXIT_MARGIN = Duration.ofSeconds(5);
+
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration FREEZE_DELAY = Duration.ofMillis(100);
 
@@ -123,7 +126,10 @@ public final class MachineRun {
             monitor.stopPolling();
           }
         };
-    Concurrency.runInParallel(List.of(observation, monitor::pollUntilStopped), Runnable::run);
+    FoldMonitor folds = new FoldMonitor(device, end, end.plus(EXIT_TIME).minus(EXIT_MARGIN));
+    Concurrency.runInParallel(
+        List.of(observation, monitor::pollUntilStopped, folds::recordStatuses, folds::recordFolds),
+        Runnable::run);
     Concurrency.sleepUntil(end.plus(EXIT_TIME));
   }
 
