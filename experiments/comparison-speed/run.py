@@ -21,7 +21,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "cases/support"))
-from household import Device, start_household, wait_until
+from household import Device, start_household, wait_until  # noqa: E402
 
 FILES_PER_DIRECTORY = 200
 EXTENSIONS = ("txt", "pdf", "c", "mp3")
@@ -67,12 +67,9 @@ class Phone:
         self.is_outdated = threading.Event()
 
     def sync_tree(self) -> None:
-        body = {"vectors": [self.vector] if self.vector else [], "accepts_patches": True,
-                "parts": [f"{key} {digest}{' 0' * (':' in key)}" for key, digest in self.digests.items()]}
-        status, content = self.device.send_request("POST", "offline/delta", body)
-        if status == 400:  # An earlier build.
-            del body["accepts_patches"]
-            _, content = self.device.send_request("POST", "offline/delta", body)
+        parts = [f"{key} {digest}{' 0' * (':' in key)}" for key, digest in self.digests.items()]
+        body = {"vectors": [self.vector] if self.vector else [], "parts": [*parts, "accepts-patches 1"]}
+        _, content = self.device.send_request("POST", "offline/delta", body)
         self.byte_count += len(content)
         self.sync_count += 1
         frames = io.BytesIO(zlib.decompress(content))
@@ -82,11 +79,12 @@ class Phone:
             if key == "header":
                 self.vector = json.load(frame)["vector"]
             elif digest:
-                self.digests[key] = digest
+                self.digests[key] = digest.split()[0]
 
     def follow_events(self) -> None:
         headers = {"Authorization": f"Bearer {self.device.api['token']}"}
-        for line in urllib.request.urlopen(urllib.request.Request(f"{self.device.api['url']}/v1/events", None, headers)):
+        request = urllib.request.Request(f"{self.device.api['url']}/v1/events", None, headers)
+        for line in urllib.request.urlopen(request):
             if line.startswith(b"data"):
                 self.is_outdated.set()
 

@@ -12,10 +12,12 @@ import hometree.model.Folder;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.tree.copies.Fingerprint;
 import hometree.tree.service.TreeIndex;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -128,6 +130,22 @@ public final class RandomTree {
                 Body.ofText("a\n".repeat(1 + random.nextInt(900))));
         default -> household.log.put(random.nextInt(3), RecordKey.ofEntity(id), file);
       }
+    }
+  }
+
+  /** Makes {@code pairCount} groups of two scattered files, among those of one size. */
+  public void compareFiles(int pairCount) {
+    List<Id> files = new ArrayList<>(bulkFiles);
+    files.removeIf(id -> household.log.winners.get(RecordKey.ofEntity(id)).body().size() != 1);
+    Collections.shuffle(files, random);
+    byte[] digest = new byte[32];
+    for (int index = 0; index < 2 * pairCount; index++) {
+      if (index % 2 == 0) {
+        random.nextBytes(digest);
+      }
+      Id id = files.get(index);
+      household.log.put(
+          0, new RecordKey(id, Fields.FINGERPRINT), Fingerprint.ofWholeFile(digest).encodeBody(id));
     }
   }
 

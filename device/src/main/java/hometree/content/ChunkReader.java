@@ -1,8 +1,6 @@
 package hometree.content;
 
 import hometree.content.cache.ChunkRun;
-import hometree.model.ErrorCode;
-import hometree.model.HometreeException;
 import hometree.model.Sha256;
 import java.security.MessageDigest;
 import java.util.function.BooleanSupplier;

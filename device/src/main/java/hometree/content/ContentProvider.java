@@ -162,7 +162,10 @@ public final class ContentProvider {
   public byte[] verifyDigest(ContentKey key) {
     ListedFile file = resolveAttached(key.file(), key.version());
     return VerificationRecorder.verifyFile(
-        replica, localFiles, file.revision(), () -> hashWith(key, reader -> reader.computeDigest(key.size())));
+        replica,
+        localFiles,
+        file.revision(),
+        () -> hashWith(key, reader -> reader.computeDigest(key.size())));
   }
 
   private byte[] hashFile(ContentKey key) {

@@ -1,6 +1,5 @@
 package hometree.content;
 
-import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;

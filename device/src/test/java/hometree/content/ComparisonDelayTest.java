@@ -1,14 +1,12 @@
 package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
-import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.content.ContentHousehold.Device;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
-import hometree.runtime.LoadSignal;
 import hometree.scan.compare.CopyComparer;
 import hometree.tree.TreeView;
 import java.lang.reflect.InvocationHandler;

@@ -8,7 +8,6 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -32,7 +31,8 @@ class ComparisonPropertyTest extends CopyTestBase {
         case 0 -> household.replicateAll();
         case 1, 2 -> getComparer(device).runSlice(() -> random.nextInt(3) == 0);
         case 3 -> changeFile(random);
-        case 4 -> comparers.keySet().removeIf(other -> other.equals(device) && random.nextInt(4) == 0);
+        case 4 ->
+            comparers.keySet().removeIf(other -> other.equals(device) && random.nextInt(4) == 0);
         default -> createFile(device, random);
       }
       nowMillis += random.nextInt(300);
@@ -74,9 +74,7 @@ class ComparisonPropertyTest extends CopyTestBase {
   private void createFile(Device device, Random random) {
     int content = random.nextInt(60);
     String name = random.nextLong() + ".jpg";
-    Id id =
-        device.volume.createFile(
-            name, createContent(content), 2000L * random.nextInt(200));
+    Id id = device.volume.createFile(name, createContent(content), 2000L * random.nextInt(200));
     files.add(new TestFile(device, id, content));
   }
 

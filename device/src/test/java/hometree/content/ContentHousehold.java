@@ -124,7 +124,7 @@ public final class ContentHousehold implements AutoCloseable {
   public final class Device implements ContentPeers {
     public final Replica replica;
     final MemoryVolume volume;
-    final Tree tree;
+    public final Tree tree;
     final Path cacheDirectory;
     final AtomicInteger acceptedStreamCount = new AtomicInteger();
     volatile ContentService content;

@@ -62,7 +62,9 @@ class SharedHashingTest extends ContentTestBase {
     SharedHashing hashing = new SharedHashing();
     try (ChunkReader reader = new LocalReader(nas.volume, new ServedChecksums(1 << 20), key)) {
       assertFailure(
-          () -> hashing.computeDigest(key, reader, () -> true), ErrorCode.OWNER_UNREACHABLE, "cancelled");
+          () -> hashing.computeDigest(key, reader, () -> true),
+          ErrorCode.OWNER_UNREACHABLE,
+          "cancelled");
 
       assertThat(hashing.computeDigest(key, reader, () -> false))
           .isEqualTo(Sha256.computeDigest(bytes));

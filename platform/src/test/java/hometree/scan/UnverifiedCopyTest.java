@@ -125,7 +125,10 @@ class UnverifiedCopyTest extends IdentityTestBase {
 
     KnownIssues.expectFailure(
         "a renewed file",
-        () -> assertThat(paths.stream().map(laptop::findEntry)).as("a renewed file").isEqualTo(scanned));
+        () ->
+            assertThat(paths.stream().map(laptop::findEntry))
+                .as("a renewed file")
+                .isEqualTo(scanned));
   }
 
   private List<String> createRenamedCopies() throws Exception {

@@ -1227,7 +1227,8 @@ paths:
       summary: Server-sent events
       description: |
         A `change` event at once and after each change to the tree, coalesced; its data is
-        `{file_count, tree_digest, session}`.
+        `{file_count, tree_digest, session}`. The results of a comparison of copies are announced
+        every 15 s if they have found copies, and otherwise once they have paused for 2 s.
       x-always-answers: true
       responses:
         "200": { description: The stream, content: { text/event-stream: {} } }

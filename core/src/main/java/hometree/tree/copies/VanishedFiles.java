@@ -12,7 +12,9 @@ public final class VanishedFiles {
     return BackupCopies.isCurrent(snapshot, fileRow, Fields.VANISHED);
   }
 
-  /** Returns the current fingerprint of {@code fileRow}, or the one that it had when it vanished. */
+  /**
+   * Returns the current fingerprint of {@code fileRow}, or the one that it had when it vanished.
+   */
   public static @Nullable Fingerprint findLastFingerprint(ReplicaSnapshot snapshot, int fileRow) {
     Fingerprint current = Fingerprint.findCurrent(snapshot, fileRow);
     return current == null && hasVanished(snapshot, fileRow)

@@ -2,8 +2,8 @@ package hometree.tree.rule;
 
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
-import hometree.tree.copies.BackupCopies;
 import hometree.model.HometreeException;
+import hometree.tree.copies.BackupCopies;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;

@@ -7,21 +7,20 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordType;
-import hometree.model.Revision;
 import hometree.scan.read.LocalFiles;
 import hometree.scan.record.Records;
 import hometree.tree.TreeView;
-import hometree.tree.copies.CopyGroups;
-import hometree.tree.copies.RowMap;
-import java.util.function.IntConsumer;
 import hometree.tree.copies.CopyCandidates;
+import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.copies.RowMap;
 import hometree.tree.copies.VanishedFiles;
 import hometree.tree.rule.DirectoryResolver;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -74,7 +73,10 @@ final class ComparisonQueue {
   /** The unverified files with a fingerprint that another host or an earlier release has left. */
   final RoaringBitmap unprovenRows = new RoaringBitmap();
 
-  /** The files that have vanished or have a withdrawn fingerprint, and the unverified ones with a digest. */
+  /**
+   * The files that have vanished or have a withdrawn fingerprint, and the unverified ones with a
+   * digest.
+   */
   final RoaringBitmap unverifiedRows = new RoaringBitmap();
 
   /** The queued files that are unverified, and whose content version no digest can confirm. */
@@ -294,7 +296,9 @@ final class ComparisonQueue {
     nominatedRows.andNot(failedCandidateRows);
     nominatedRows.andNot(candidateRows);
     candidateRows.or(nominatedRows);
-    nominatedRows.stream().filter(row -> needsNewVersion(snapshot, row)).forEach(renewableRows::add);
+    nominatedRows.stream()
+        .filter(row -> needsNewVersion(snapshot, row))
+        .forEach(renewableRows::add);
   }
 
   private void queueUnconfirmedRows(CopyGroups groups, IntPredicate isLocal) {
@@ -394,7 +398,9 @@ final class ComparisonQueue {
 
   private static boolean isHashRow(RecordTable table, int row) {
     String field = table.getField(table.getRecord(row));
-    return field.equals(Fields.FINGERPRINT) || field.equals(Fields.SHA256) || field.equals(Fields.VANISHED);
+    return field.equals(Fields.FINGERPRINT)
+        || field.equals(Fields.SHA256)
+        || field.equals(Fields.VANISHED);
   }
 
   private List<Id> listAvailableVolumes(ReplicaSnapshot snapshot) {

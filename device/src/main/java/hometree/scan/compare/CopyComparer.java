@@ -2,53 +2,41 @@ package hometree.scan.compare;
 
 import static hometree.index.RecordTable.NONE;
 
-import hometree.index.ReplicaSnapshot;
 import hometree.index.RecordTable;
-import hometree.scan.compare.HashingJobs.Outcome;
-import hometree.scan.record.Records;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
-import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
-import hometree.model.Revision;
 import hometree.replica.Replica;
+import hometree.scan.compare.HashingJobs.Outcome;
 import hometree.scan.read.LocalFiles;
-import hometree.scan.read.LocalFiles.Storage;
-import hometree.scan.read.LocalFiles.UnverifiedFile;
+import hometree.scan.record.Records;
 import hometree.scan.volume.UnmarkedDiskSearch;
 import hometree.tree.TreeView;
-import hometree.tree.column.Digests;
-import hometree.tree.copies.Fingerprint;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Records a fingerprint for each local file that may have a copy, and a digest for each whose
  * fingerprint equals another's. An unverified file that has a digest is hashed again, and keeps its
- * content version if that is equal. It has no thread: one caller at a time drives {@link #runSlice}.
- * The other methods are thread-safe.
+ * content version if that is equal. It has no thread: one caller at a time drives {@link
+ * #runSlice}. The other methods are thread-safe.
  */
 public final class CopyComparer {
   /** A step ends in one commit, which every device receives and syncs to its disk. */
@@ -213,8 +201,7 @@ public final class CopyComparer {
         } else {
           readNextBatch(purpose, isExpired);
         }
-        if (findNextPurpose() != null
-            && (isSliceOver.getAsBoolean() || isPaused.getAsBoolean())) {
+        if (findNextPurpose() != null && (isSliceOver.getAsBoolean() || isPaused.getAsBoolean())) {
           return true;
         }
       }
@@ -224,7 +211,9 @@ public final class CopyComparer {
       return findNextPurpose() != null || results.getCount() > 0;
     }
 
-    /** Without a commit, these files are hashed again. Otherwise the next step finds the digests. */
+    /**
+     * Without a commit, these files are hashed again. Otherwise the next step finds the digests.
+     */
     void repeatRequests() {
       requestedFiles.addAll(laterRequests);
       requestedFiles.addAll(results.listDigestedFiles());
@@ -257,7 +246,8 @@ public final class CopyComparer {
               Records.getId(snapshot.getTable(), rows[0]),
               rows,
               (reader, row) ->
-                  reader.readFile(purpose, row, improbableRows.contains(row), isExpired), isExpired);
+                  reader.readFile(purpose, row, improbableRows.contains(row), isExpired),
+              isExpired);
       queuedRows.andNot(RoaringBitmap.bitmapOf(Arrays.copyOf(rows, readCount)));
     }
 
@@ -301,20 +291,26 @@ public final class CopyComparer {
      * more than reading a small file. Returns how many of them it has dealt with: at least one.
      */
     private int readFiles(
-        Purpose purpose, Id file, int[] rows, BiFunction<HashingJobs, Integer, Outcome> readRow, BooleanSupplier isExpired) {
+        Purpose purpose,
+        Id file,
+        int[] rows,
+        BiFunction<HashingJobs, Integer, Outcome> readRow,
+        BooleanSupplier isExpired) {
       HashingJobs reader = jobs;
       Queue<Outcome> outcomes = new ConcurrentLinkedQueue<>();
       AtomicBoolean isAbandoned = new AtomicBoolean();
       boolean hasEnded =
-          localFiles.runOnDisk(file, () -> {
-            for (int index = 0; index < rows.length && !isAbandoned.get(); index++) {
-              Outcome outcome = readRow.apply(reader, rows[index]);
-              outcomes.add(outcome);
-              if (outcome instanceof HashingJobs.Job || isExpired.getAsBoolean()) {
-                return;
-              }
-            }
-          });
+          localFiles.runOnDisk(
+              file,
+              () -> {
+                for (int index = 0; index < rows.length && !isAbandoned.get(); index++) {
+                  Outcome outcome = readRow.apply(reader, rows[index]);
+                  outcomes.add(outcome);
+                  if (outcome instanceof HashingJobs.Job || isExpired.getAsBoolean()) {
+                    return;
+                  }
+                }
+              });
       isAbandoned.set(true);
       List<Outcome> received = new ArrayList<>(outcomes);
       if (!hasEnded) {

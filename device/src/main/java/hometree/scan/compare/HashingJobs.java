@@ -123,7 +123,8 @@ final class HashingJobs {
           case REQUESTED_DIGEST -> Digests.findDigest(snapshot, id, file.contentVersion()) == null;
           case FINGERPRINT -> recorded == null;
           case STORAGE_CHECK -> recorded != null && unverified == null;
-          case VERIFICATION -> isExpected != null || withdrawn != null || VanishedFiles.hasVanished(snapshot, row);
+          case VERIFICATION ->
+              isExpected != null || withdrawn != null || VanishedFiles.hasVanished(snapshot, row);
           case CONFIRMATION -> recorded != null && !recorded.hasDigest();
         };
     Storage storage = isNeeded ? probe.readStorage(id) : null;
@@ -138,22 +139,27 @@ final class HashingJobs {
       return new Job(
           file,
           FileHasher.ofUnverifiedFile(file, unverified),
-          createVerifier(localFiles, isExpected, file, (output, digest) -> {
-            output.addVerifiedFile(unverified, purpose == Purpose.FINGERPRINT);
-            if (withdrawn != null) {
-              output.addFingerprint(file, withdrawn, storage);
-            }
-            if (purpose == Purpose.REQUESTED_DIGEST) {
-              output.addDigest(file, digest);
-            }
-          }));
+          createVerifier(
+              localFiles,
+              isExpected,
+              file,
+              (output, digest) -> {
+                output.addVerifiedFile(unverified, purpose == Purpose.FINGERPRINT);
+                if (withdrawn != null) {
+                  output.addFingerprint(file, withdrawn, storage);
+                }
+                if (purpose == Purpose.REQUESTED_DIGEST) {
+                  output.addDigest(file, digest);
+                }
+              }));
     }
     if (purpose == Purpose.REQUESTED_DIGEST) {
       return new Job(
           file, FileHasher.ofWholeFile(file), (output, digest) -> output.addDigest(file, digest));
     }
     if (recorded != null && (purpose != Purpose.STORAGE_CHECK || recorded.hasDigest())) {
-      return createFingerprintJob(file, storage, FileHasher.ofWholeFile(file), recorded::withDigest);
+      return createFingerprintJob(
+          file, storage, FileHasher.ofWholeFile(file), recorded::withDigest);
     }
     return file.body().size() <= Fingerprint.MAX_UNSAMPLED_BYTES
         ? createFingerprintJob(

@@ -18,11 +18,9 @@ import hometree.harness.checker.history.History;
 import hometree.harness.checker.history.Marks;
 import hometree.harness.checker.history.WriteId;
 import hometree.harness.checker.history.WriteKind;
+import hometree.model.Id;
 import java.util.ArrayList;
 import java.util.List;
-import hometree.model.Id;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -403,7 +401,8 @@ class HistoryCheckTest {
     events.addAll(List.of(new Stop(0, 0), new Stop(1, 0)));
     events.addAll(
         List.of(createFinalState(0, TREE, Map.of()), createFinalState(1, TREE, Map.of())));
-    events.add(new Event.StatusChange(1, defect.equals("recovery") ? "recovering" : "ready", "a", 0));
+    events.add(
+        new Event.StatusChange(1, defect.equals("recovery") ? "recovering" : "ready", "a", 0));
     events.add(new Event.StatusChange(1, "ready", "b", 70 * SECOND));
     events.add(new Event.ListedRevisions(1, formatChanges(defect.equals("revision") ? 110 : 100)));
     for (int second = 0; second <= 190; second += 10) {
@@ -412,14 +411,17 @@ class HistoryCheckTest {
       int foldLag = defect.equals("fold") ? 70 : 60;
       long fileCount = defect.equals("file count") && second > 60 ? 999 : 1000;
       events.add(
-          new Event.StatusSample(0, !defect.equals("idle"), 1000, formatChanges(100 + second), micros));
+          new Event.StatusSample(
+              0, !defect.equals("idle"), 1000, formatChanges(100 + second), micros));
       events.add(
-          new Event.StatusSample(1, false, fileCount, formatChanges(100 + second - changeLag), micros));
+          new Event.StatusSample(
+              1, false, fileCount, formatChanges(100 + second - changeLag), micros));
       events.add(new Event.FoldSample(0, 500 - second, micros, micros));
       events.add(new Event.FoldSample(1, 500 - second + foldLag, micros, micros));
     }
 
-    assertThat(checkEvents(events)).containsExactlyElementsOf(defect.isEmpty() ? List.of() : List.of("P4"));
+    assertThat(checkEvents(events))
+        .containsExactlyElementsOf(defect.isEmpty() ? List.of() : List.of("P4"));
   }
 
   private static List<String> formatChanges(int sequence) {

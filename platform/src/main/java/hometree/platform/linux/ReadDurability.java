@@ -62,7 +62,9 @@ final class ReadDurability {
     return true;
   }
 
-  /** Returns when the last sync started, by the clock of that time or of now, if that is earlier. */
+  /**
+   * Returns when the last sync started, by the clock of that time or of now, if that is earlier.
+   */
   private synchronized long getSyncedMillis() {
     long elapsedMillis = Duration.ofNanos(System.nanoTime() - lastSync.monotonicNanos()).toMillis();
     return Math.min(lastSync.wallMillis(), wallClockMillis.getAsLong() - elapsedMillis);

@@ -52,11 +52,17 @@ public final class EventEndpoints implements Endpoints {
     }
     try {
       OutputStream body = exchange.openBody(200, "text/event-stream");
-      long sentCount = -1;
+      EventCoalescer coalescer = new EventCoalescer(node.getTree(), System::nanoTime);
+      long knownCount = -1;
       while (!exchange.isHead() && !changes.isClosed()) {
-        long changeCount = changes.awaitChange(sentCount, HEARTBEAT_INTERVAL);
-        body.write((changeCount == sentCount ? ":\n\n" : formatEvent(exchange)).getBytes(UTF_8));
-        sentCount = changeCount;
+        long changeCount =
+            changes.awaitChange(
+                knownCount,
+                coalescer.hasPendingResults() ? EventCoalescer.QUIET_PERIOD : HEARTBEAT_INTERVAL);
+        boolean isDue =
+            coalescer.shouldSendEvent(node.getReplica().getSnapshot(), changeCount != knownCount);
+        body.write((isDue ? formatEvent(exchange) : ":\n\n").getBytes(UTF_8));
+        knownCount = changeCount;
         Thread.sleep(MIN_EVENT_INTERVAL);
       }
     } catch (InterruptedException e) {

@@ -6,12 +6,20 @@ import hometree.tree.copies.CopyGroups;
 import hometree.tree.listing.TreeState;
 import hometree.tree.records.DerivedValues;
 import hometree.tree.records.RecordView;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * Encodes the derived values of one block: a hash of its revisions, the IDs of its live entries,
@@ -20,6 +28,8 @@ import java.util.function.IntFunction;
  */
 final class BlockEncoder {
   private static final int HASH_MULTIPLIER = 0x9E3779B1;
+  private static final int MAX_UNPADDED_TEXTS = 32;
+  private static final int PAGE_RANKS = 256;
 
   private final RecordView view;
   private final DerivedValues values;
@@ -95,22 +105,58 @@ final class BlockEncoder {
     }
   }
 
-  /** Writes the distinct texts, then each run's length and text index, unless all are empty. */
+  /** Writes a list of texts, then each run's length and text index, unless all are empty. */
   private static void writeTexts(ByteWriter output, String name, String[] texts) {
-    Map<String, Integer> indexesByText = new LinkedHashMap<>();
-    ByteWriter runs = new ByteWriter();
-    for (int start = 0, end = 1; start < texts.length; end++) {
-      if (end == texts.length || !texts[end].equals(texts[start])) {
-        runs.writeVarint(end - start);
-        runs.writeVarint(indexesByText.computeIfAbsent(texts[start], _ -> indexesByText.size()));
-        start = end;
+    Map<String, Integer> firstRanks = new LinkedHashMap<>();
+    IntArrayList starts = new IntArrayList();
+    for (int rank = 0; rank < texts.length; rank++) {
+      if (rank == 0 || !texts[rank].equals(texts[rank - 1])) {
+        starts.add(rank);
+        firstRanks.putIfAbsent(texts[rank], rank);
       }
     }
-    if (!indexesByText.keySet().equals(Set.of(""))) {
-      ByteWriter column =
-          new ByteWriter().writeList(indexesByText.keySet(), ByteWriter::writeString);
-      column.writeRaw(runs.getBuffer(), 0, runs.getLength());
-      output.writeString(name).writeBytes(column.toByteArray());
+    if (firstRanks.keySet().equals(Set.of(""))) {
+      return;
     }
+    starts.add(texts.length);
+    List<String> list =
+        firstRanks.size() <= MAX_UNPADDED_TEXTS
+            ? List.copyOf(firstRanks.keySet())
+            : padTexts(firstRanks, texts.length);
+    Map<String, Integer> indexesByText = new HashMap<>();
+    for (int index = 0; index < list.size(); index++) {
+      indexesByText.putIfAbsent(list.get(index), index);
+    }
+    ByteWriter column = new ByteWriter().writeList(list, ByteWriter::writeString);
+    for (int run = 0; run + 1 < starts.size(); run++) {
+      column.writeVarint(starts.getInt(run + 1) - starts.getInt(run));
+      column.writeVarint(Objects.requireNonNull(indexesByText.get(texts[starts.getInt(run)])));
+    }
+    output.writeString(name).writeBytes(column.toByteArray());
+  }
+
+  /**
+   * Lists the empty text, and then equally many for each page of ranks. A new text thus changes the
+   * indexes of only its page, which keeps a {@link BytePatch} short.
+   */
+  private static List<String> padTexts(Map<String, Integer> firstRanks, int rankCount) {
+    List<List<String>> pages =
+        Stream.<List<String>>generate(ArrayList::new)
+            .limit(Math.ceilDiv(rankCount, PAGE_RANKS))
+            .toList();
+    firstRanks.forEach((text, rank) -> {
+      if (!text.isEmpty()) {
+        pages.get(rank / PAGE_RANKS).add(text);
+      }
+    });
+    int capacity = HashCommon.nextPowerOfTwo(pages.stream().mapToInt(List::size).max().orElse(1));
+    List<String> list = new ArrayList<>();
+    for (int page = 0; page < pages.size(); page++) {
+      if (!pages.get(page).isEmpty()) {
+        list.addAll(Collections.nCopies(1 + page * capacity - list.size(), ""));
+        list.addAll(pages.get(page));
+      }
+    }
+    return list;
   }
 }

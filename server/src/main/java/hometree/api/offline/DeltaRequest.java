@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a phone has stored.
@@ -21,6 +22,10 @@ import java.util.stream.Stream;
  */
 record DeltaRequest(Map<String, String> digestsByKey, Map<String, VersionVector> vectorsByKey) {
   private static final int MAX_PARTS = 500_000;
+
+  /** The phone names this as a part, because a member of release 0.4.0 refuses unknown members. */
+  private static final String PATCHES_KEY = "accepts-patches";
+
   private static final Pattern PART = Pattern.compile("(\\S+) (\\S+)(?: ([0-9]{1,6}))?");
 
   /**
@@ -48,6 +53,13 @@ record DeltaRequest(Map<String, String> digestsByKey, Map<String, VersionVector>
       }
     }
     return request;
+  }
+
+  /** Returns the digest of what the phone holds as {@code key}, if it accepts a patch of that. */
+  @Nullable String findPatchableDigest(String key) {
+    return digestsByKey.containsKey(PATCHES_KEY) && vectorsByKey.containsKey(key)
+        ? digestsByKey.get(key)
+        : null;
   }
 
   boolean lacksPart(String key, Part part) {

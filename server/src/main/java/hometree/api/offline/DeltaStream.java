@@ -49,7 +49,7 @@ final class DeltaStream {
   /** Writes a part that has no entries, unless the phone has it. */
   void writePart(String key, Part part) throws IOException {
     if (request.lacksPart(key, part)) {
-      writer.writeFrame(part.loadFrame(key, null, null, SegmentSource.EMPTY));
+      writer.writeFrame(part.loadFrame(key, null, null, null, SegmentSource.EMPTY));
     }
   }
 

@@ -134,8 +134,12 @@ final class DeltaWriter {
             ? null
             : feedsByPosition.computeIfAbsent(
                 position, _ -> ChangeFeed.openAfter(view.getState().snapshot, position));
+    PatchBases.Base base =
+        changes == null
+            ? null
+            : PatchBases.PROCESS.findReplacedBase(request.findPatchableDigest(frame.key()));
     return frame
         .part()
-        .loadFrame(frame.key(), changes == null ? null : position, changes, frame.source());
+        .loadFrame(frame.key(), changes == null ? null : position, changes, base, frame.source());
   }
 }

@@ -44,7 +44,7 @@ final class EarlyRows {
       Block block = blocksByKey.computeIfAbsent(key, this::readBlock);
       if (block.rows().length > 0) {
         SegmentSource source = SegmentEncoder.openRows(state, block::rows);
-        stream.writeFrame(block.values().loadFrame(key.formatPartKey(), null, null, source));
+        stream.writeFrame(block.values().loadFrame(key.formatPartKey(), null, null, null, source));
       }
     }
     stream.writeTrailer(json -> Json.writeStrings(json, "removed_keys", List.of()));

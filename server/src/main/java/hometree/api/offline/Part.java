@@ -28,7 +28,10 @@ final class Part {
 
   /** A null {@code position} stands for a phone that has none of the entries. */
   private record CachedFrame(
-      @Nullable VersionVector position, BitSet ranks, SoftReference<CompressedFrame> frame) {}
+      @Nullable VersionVector position,
+      @Nullable String baseDigest,
+      BitSet ranks,
+      SoftReference<CompressedFrame> frame) {}
 
   private final List<CachedFrame> cachedFrames = new ArrayList<>(0);
 
@@ -57,38 +60,50 @@ final class Part {
   /**
    * Returns the frame for a phone at {@code position}, after which {@code changes} follow. Both are
    * null for a phone without entries. A second caller waits for the first.
+   *
+   * @param base if not null, the frame has a patch of it, and its digest after this part's
    */
   synchronized CompressedFrame loadFrame(
       String key,
       @Nullable VersionVector position,
       @Nullable ChangeFeed changes,
+      PatchBases.@Nullable Base base,
       SegmentSource source) {
-    CompressedFrame frame = findFrame(cached -> Objects.equals(cached.position(), position));
+    String baseDigest = base == null ? null : base.digest();
+    CompressedFrame frame =
+        findFrame(baseDigest, cached -> Objects.equals(cached.position(), position));
     if (frame != null) {
       return frame;
     }
     BitSet ranks = source.selectRanks(changes);
-    frame = findFrame(cached -> cached.ranks().equals(ranks));
+    frame = findFrame(baseDigest, cached -> cached.ranks().equals(ranks));
     if (frame == null) {
       SegmentSource.Segment segment =
           ranks.isEmpty() ? SegmentSource.Segment.EMPTY : source.encodeSegment(ranks);
       List<Section> sections = new ArrayList<>();
-      ByteWriter values = new ByteWriter().writeBytes(loadBytes());
+      byte[] content = loadBytes();
+      PatchBases.PROCESS.addBase(digest, content);
+      ByteWriter values =
+          new ByteWriter()
+              .writeBytes(base == null ? content : BytePatch.encodePatch(base.bytes(), content));
       sections.add(new Section(values.writeBytes(BlockEncoder.encodeRuns(ranks)).toByteArray()));
       sections.addAll(segment.sections());
-      frame = new CompressedFrame(key, digest, sections, segment.payload());
+      frame =
+          new CompressedFrame(
+              key, base == null ? digest : digest + " " + baseDigest, sections, segment.payload());
     }
-    cachedFrames.add(new CachedFrame(position, ranks, new SoftReference<>(frame)));
+    cachedFrames.add(new CachedFrame(position, baseDigest, ranks, new SoftReference<>(frame)));
     if (cachedFrames.size() > MAX_CACHED_FRAMES) {
       cachedFrames.removeFirst();
     }
     return frame;
   }
 
-  private @Nullable CompressedFrame findFrame(Predicate<CachedFrame> isMatch) {
+  private @Nullable CompressedFrame findFrame(
+      @Nullable String baseDigest, Predicate<CachedFrame> isMatch) {
     cachedFrames.removeIf(cached -> cached.frame().refersTo(null));
     return cachedFrames.stream()
-        .filter(isMatch)
+        .filter(isMatch.and(cached -> Objects.equals(cached.baseDigest(), baseDigest)))
         .findAny()
         .map(cached -> cached.frame().get())
         .orElse(null);

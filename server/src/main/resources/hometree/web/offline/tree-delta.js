@@ -5,12 +5,13 @@
 /** @import { ValueCache } from "./value-cache.js" */
 import { splitAnnotationSegment } from "./annotation-segment.js";
 import { BlockValues, listRanks } from "./block-values.js";
+import { applyPatch } from "./byte-patch.js";
 import { decodeText } from "./byte-reader.js";
 import { iterateFrames } from "./delta-frames.js";
 import { splitSegment } from "./row-segment.js";
 import { mergeSlots } from "./slot-merge.js";
 import { countSlots } from "./stored-block.js";
-import { mixHash, packSections } from "./stored-value.js";
+import { mixHash, packSections, viewSection } from "./stored-value.js";
 import { finishLargeSync, startLargeSync } from "./sync-priority.js";
 
 /** That of the device's `DeltaStream`, and of the stored values. */
@@ -22,6 +23,8 @@ const MAX_UNSTORED_MILLIS = 1500;
 const MIN_RETAINED_ROWS = 256;
 /** Blocks change together, so limits by key keep one sync from merging all of them. */
 const [MIN_SEGMENT_LIMIT, SEGMENT_LIMIT_SPREAD] = [6, 10];
+/** As a part of a request; see the device's `DeltaRequest`. */
+const PATCHES_PART = "accepts-patches 1";
 /** The last response needs nothing that is stored, unless a second change of the pairing precedes it. */
 const MAX_REQUEST_COUNT = 3;
 
@@ -85,10 +88,12 @@ class StagedDelta {
     const indexesById = new Map(Object.keys(vectors).map((id, index) => [id, index]));
     return {
       vectors: Object.values(vectors),
-      parts: Object.entries(parts).map(([key, { digest }]) => {
-        const segment = this.#baseSegments.get(key)?.at(-1);
-        return `${key} ${digest}${segment ? ` ${indexesById.get(segment.vectorId)}` : ""}`;
-      }),
+      parts: Object.entries(parts)
+        .map(([key, { digest }]) => {
+          const segment = this.#baseSegments.get(key)?.at(-1);
+          return `${key} ${digest}${segment ? ` ${indexesById.get(segment.vectorId)}` : ""}`;
+        })
+        .concat(PATCHES_PART),
     };
   }
 
@@ -160,13 +165,19 @@ class StagedDelta {
 
   /**
    * @param {string} key
-   * @param {string} digest
+   * @param {string} digests the part's, and that of the stored one if the frame has a patch of it
    * @param {ByteReader} reader
    * @param {DeltaHeader} header
    */
-  async #applyBlock(key, digest, reader, header) {
+  async #applyBlock(key, digests, reader, header) {
     const { parts, vectors } = this.#inventory;
-    const bytes = reader.readBytes();
+    const [digest = "", baseDigest] = digests.split(" ");
+    let bytes = reader.readBytes();
+    if (baseDigest) {
+      const base = await this.#loadPrevious(key);
+      if (base?.part.digest !== baseDigest) return this.#discardPart(key);
+      bytes = applyPatch(viewSection(base.value, 0, Uint8Array), bytes);
+    }
     const block = new BlockValues(bytes);
     const ranks = listRanks(reader.readBytes(), block.liveCount);
     const rowCount = ranks.length;
@@ -176,11 +187,7 @@ class StagedDelta {
       ? { values: rowCount > 0 ? splitSegment(reader, rowCount) : [], hashes: undefined }
       : splitAnnotationSegment(reader, rowCount);
     const merged = mergeSlots(block, { ranks, hashes }, previous, countSlots(segments));
-    if (!merged) {
-      delete parts[key];
-      this.#isComplete = false;
-      return;
-    }
+    if (!merged) return this.#discardPart(key);
     // The block's values are stored with its new segment, which may outlive them.
     const part = this.#stagePart(
       new Map([
@@ -213,12 +220,15 @@ class StagedDelta {
 
   /** @param {(part: InventoryPart) => unknown} isDiscarded */
   #discardParts(isDiscarded) {
-    for (const [key, part] of Object.entries(this.#inventory.parts)) {
-      if (!isDiscarded(part)) continue;
-      delete this.#inventory.parts[key];
-      this.#baseSegments.delete(key);
-      this.#isComplete = false;
-    }
+    for (const [key, part] of Object.entries(this.#inventory.parts))
+      if (isDiscarded(part)) this.#discardPart(key);
+  }
+
+  /** @param {string} key of a part that the next request must fetch whole */
+  #discardPart(key) {
+    delete this.#inventory.parts[key];
+    this.#baseSegments.delete(key);
+    this.#isComplete = false;
   }
 
   /** @param {Map<string, StoredValue>} valuesByName */

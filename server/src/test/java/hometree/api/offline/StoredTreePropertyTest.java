@@ -185,6 +185,33 @@ class StoredTreePropertyTest {
   }
 
   @Test
+  void aNewGroupOfCopiesDoesNotResendTheOthers() throws IOException {
+    random.setSeed(2);
+    RandomTree tree = new RandomTree(random, 10);
+    tree.addFiles(20_000);
+    List<Integer> lengths = new ArrayList<>();
+    try (PageProcess page = new PageProcess();
+        PageProcess freshPage = new PageProcess()) {
+      for (int pairCount : new int[] {0, 400, 1}) {
+        tree.compareFiles(pairCount);
+        PartIndex index = new PartIndex(tree.openView(List.of()).getRecordSource(), null);
+        page.syncTree(request -> {
+          byte[] response = encodeDelta(index, request, false);
+          lengths.add(response.length);
+          return response;
+        });
+      }
+      PartIndex index = new PartIndex(tree.openView(List.of()).getRecordSource(), null);
+      freshPage.syncTree(request -> encodeDelta(index, request, false));
+      Map<String, Object> arguments = Map.of("rules", List.of("size:1"));
+      assertThat(page.runCommand("dump", arguments))
+          .isEqualTo(freshPage.runCommand("dump", arguments));
+    }
+    assertThat(lengths).hasSize(3);
+    assertThat(lengths.get(2)).isLessThan(lengths.get(1) / 15);
+  }
+
+  @Test
   void responseStartsBeforeTheLastBlockIsDerived() throws IOException {
     random.setSeed(1);
     RandomTree tree = new RandomTree(random, 10);

@@ -80,12 +80,15 @@ final class ComparisonCheck {
       addViolation(device, "lists a revision that it lacked at the deadline: " + listedRevisions);
     }
     own.stream()
-        .filter(each -> each.micros() > deadlineMicros && each.fileCount() != atDeadline.fileCount())
+        .filter(
+            each -> each.micros() > deadlineMicros && each.fileCount() != atDeadline.fileCount())
         .findFirst()
-        .ifPresent(each -> addViolation(device, "changed its file count after the deadline: " + each));
+        .ifPresent(
+            each -> addViolation(device, "changed its file count after the deadline: " + each));
     long endMicros = statuses.getLast().micros();
     statuses.stream()
-        .filter(first -> first.micros() >= stopMicros && first.micros() + TIMEOUT_MICROS <= endMicros)
+        .filter(
+            first -> first.micros() >= stopMicros && first.micros() + TIMEOUT_MICROS <= endMicros)
         .filter(first ->
             findLast(own, StatusSample::micros, first.micros() + TIMEOUT_MICROS)
                 .filter(last ->
@@ -115,7 +118,10 @@ final class ComparisonCheck {
     return samples.stream().sorted(Comparator.comparingLong(getMicros)).toList();
   }
 
-  private static <T> Optional<T> findLast(List<T> sorted, ToLongFunction<T> getMicros, long maxMicros) {
-    return sorted.reversed().stream().filter(each -> getMicros.applyAsLong(each) <= maxMicros).findFirst();
+  private static <T> Optional<T> findLast(
+      List<T> sorted, ToLongFunction<T> getMicros, long maxMicros) {
+    return sorted.reversed().stream()
+        .filter(each -> getMicros.applyAsLong(each) <= maxMicros)
+        .findFirst();
   }
 }

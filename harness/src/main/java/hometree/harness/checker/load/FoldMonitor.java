@@ -79,7 +79,8 @@ final class FoldMonitor {
     long startMicros = Event.getCurrentMicros();
     String target = PageQuery.ofRule("size:>=0").withLimit(1).toRequestTarget();
     ApiResponse response =
-        device.tryRequests("final", false, () -> device.getClient().sendGet(target).requireSuccess());
+        device.tryRequests(
+            "final", false, () -> device.getClient().sendGet(target).requireSuccess());
     if (response != null) {
       long resultCount = response.parseJson().required("total_count").asLong();
       device.recorder.recordEvent(

@@ -1,6 +1,7 @@
 package hometree.harness.checker.load;
 
 import hometree.harness.HarnessException;
+import hometree.harness.checker.history.Event.ListedRevisions;
 import hometree.harness.checker.history.Event.SyntheticListing;
 import hometree.harness.process.DeviceSpec;
 import hometree.harness.verify.ListedFile;
@@ -10,15 +11,14 @@ import hometree.harness.verify.Listings;
 import hometree.harness.workload.DeviceClass;
 import hometree.harness.workload.DevicePlan;
 import hometree.harness.workload.SyntheticVolume;
+import hometree.model.Id;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import hometree.model.Id;
-import hometree.harness.checker.history.Event.ListedRevisions;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BinaryOperator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BinaryOperator;
 
 /** A device's second volume, which brings the household to a realistic size. */
 public final class SyntheticFiles {
