@@ -2,8 +2,8 @@
 
 Usage: measure.py HOME LAUNCHER... [--rounds N] [--idle-seconds N]
 
-HOME is a stopped device of a household that `hometree bench --directory` has kept. Each LAUNCHER is a command
-prefix, such as "taskset -c 0,1 env HOMETREE_JAVA_OPTS=-Xmx256m ./hometree". Linux only.
+HOME is a stopped device from create_home.py, or one that `hometree bench --directory` has kept. Each LAUNCHER is
+a command prefix, such as "taskset -c 0,1 env HOMETREE_JAVA_OPTS=-Xmx256m ./hometree". Linux only.
 """
 
 import argparse
@@ -84,9 +84,12 @@ def measure_run(home: Path, launcher: str, idle_seconds: int) -> None:
             if idle_seconds:
                 time.sleep(idle_seconds)
                 before = read_thread_milliseconds(directory)
+                before_seconds = read_cpu_seconds(directory)
                 time.sleep(idle_seconds)
                 used = read_thread_milliseconds(directory) - before
-                print(f"  idle={used.total() / idle_seconds / 10:.2f}%", describe_memory(directory), dict(used))
+                # The process's time includes the threads that have ended meanwhile.
+                percent = 100 * (read_cpu_seconds(directory) - before_seconds) / idle_seconds
+                print(f"  idle={percent:.2f}%", describe_memory(directory), dict(used))
         finally:
             process.terminate()
 

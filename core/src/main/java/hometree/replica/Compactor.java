@@ -187,7 +187,9 @@ public final class Compactor {
         replica.getReplacedRowCount() > URGENT_GARBAGE_FACTOR * urgentGarbageRowCount
             || (compaction != null && nowMillis - compactionStartMillis > MAX_COMPACTION_MILLIS);
     if (isUrgent) {
-      writeCheckpoint(snapshot, () -> {});
+      // A log that has only outgrown its cap must not hold up the clients of the same backlog.
+      boolean isAwaited = replica.isCheckpointRequested || replica.storage.hasRedundantDamage();
+      writeCheckpoint(snapshot, isAwaited ? () -> {} : pacer::yieldIfDue);
     } else if (nowMillis >= verifyStoreAtMillis) {
       // The check of the store's tables is one native call.
       if (!load.isUrgent()) {

@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -422,9 +424,22 @@ public final class BaselineTable {
     return LocalKey.BASELINE.startKey().writeId(volume);
   }
 
-  /** Visits each entry that has a baseline, without holding the lock during {@code action}. */
-  public void forEachEntry(BiConsumer<Id, Baseline> action) {
-    copyUsedSlots().stream()
+  public synchronized void forEachIdentity(LongConsumer action) {
+    usedSlots.stream().forEach(slot -> action.accept(identities.getUnverified(slot)));
+  }
+
+  /**
+   * Visits each entry whose identity {@code isIncluded} accepts, without holding the lock during
+   * {@code action}.
+   */
+  public void forEachEntry(LongPredicate isIncluded, BiConsumer<Id, Baseline> action) {
+    BitSet includedSlots = new BitSet();
+    synchronized (this) {
+      usedSlots.stream()
+          .filter(slot -> isIncluded.test(identities.getUnverified(slot)))
+          .forEach(includedSlots::set);
+    }
+    includedSlots.stream()
         .forEach(slot -> {
           Baseline baseline = findBySlot(slot);
           if (baseline != null) {

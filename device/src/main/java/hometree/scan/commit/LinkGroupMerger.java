@@ -44,7 +44,9 @@ final class LinkGroupMerger {
   }
 
   void mergeGroups() {
-    baselines.forEachEntry(this::mergeLinks);
+    RepeatedIdentities repeated = new RepeatedIdentities(snapshot.getFileCount());
+    disks.forEachIdentity(repeated::addIdentity);
+    baselines.forEachEntry(repeated::mayBeRepeated, this::mergeLinks);
     if (mergedGroups.isEmpty()) {
       return;
     }

@@ -6,6 +6,7 @@ import hometree.scan.baseline.BaselineTable;
 import hometree.scan.disk.FileStatus;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the scanners of this device know beyond the records. Thread-safe. */
@@ -33,6 +34,9 @@ public interface AttachedDisks {
 
   /** Returns the entries, deleted ones included, that were last seen with {@code identity}. */
   List<Id> listEntries(long identity);
+
+  /** Visits the identity of each entry of every attached volume. */
+  void forEachIdentity(LongConsumer action);
 
   /**
    * As {@link #listEntries}, for a file of the volume with {@code baselines}. Omits the volumes in

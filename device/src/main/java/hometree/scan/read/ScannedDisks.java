@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link AttachedDisks} of a device's running scanners. */
@@ -74,6 +75,11 @@ public final class ScannedDisks implements AttachedDisks {
         .flatMap(scanner -> scanner.getBaselines().findByIdentity(identity).stream())
         .sorted()
         .toList();
+  }
+
+  @Override
+  public void forEachIdentity(LongConsumer action) {
+    scanners.values().forEach(scanner -> scanner.getBaselines().forEachIdentity(action));
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Times rounds of the matcher. Arguments: file count, annotated count, spill directory. */
@@ -140,6 +141,9 @@ final class MatcherBenchmark implements AttachedDisks {
   public long findIdentity(Id entry) {
     return UNKNOWN_IDENTITY;
   }
+
+  @Override
+  public void forEachIdentity(LongConsumer action) {}
 
   @Override
   public List<Id> listEntries(long identity) {
