@@ -50,6 +50,8 @@ window.probe = {
       const checkNote = async () => {
         const manifest = await loadManifest();
         if (!manifest || manifest === checkedManifest) return;
+        // Reading the tree of an earlier launch would only delay this one's sync.
+        if (manifest.syncMillis < Math.floor(performance.timeOrigin)) return;
         checkedManifest = manifest;
         const published = Date.now();
         const details = await this.readStored("stat", { path }).catch(() => null);
