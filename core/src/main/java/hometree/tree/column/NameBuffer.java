@@ -37,6 +37,26 @@ public final class NameBuffer {
   /** Loads the folded UTF-8 form of the data of {@code row} and returns its length. */
   public int loadFolded(int row) {
     int length = table.getDataLength(row);
+    return loadAscii(row, length) ? length : foldUnicode(length);
+  }
+
+  /** As {@link #loadSearchForm}, but faster, and without a {@link #getReplacedForm}. */
+  public int loadSearchText(int row) {
+    int length = table.getDataLength(row);
+    return loadAscii(row, length) && !containsApostrophe(length)
+        ? length
+        : loadSearchText(row, Arrays.copyOf(bytes, length), 0, length);
+  }
+
+  /** As the other method, given the data of {@code row} as a range of {@code source}. */
+  public int loadSearchText(int row, byte[] source, int from, int to) {
+    ensureCapacity(2 * (to - from));
+    int length = SearchFormTable.convertText(source, from, to, bytes);
+    return length == SearchFormTable.UNSUPPORTED ? loadSearchForm(row) : length;
+  }
+
+  /** Loads the data of {@code row}, and folds it for as long as it is ASCII. */
+  private boolean loadAscii(int row, int length) {
     neededUnicodeFolding = false;
     unicodeText = null;
     ensureCapacity(length);
@@ -45,12 +65,12 @@ public final class NameBuffer {
     for (int offset = 0; offset < length; offset += Long.BYTES) {
       long word = (long) LONGS.get(bytes, offset);
       if ((word & HIGH_BITS) != 0) {
-        return foldUnicode(length);
+        return false;
       }
       long upperCase = (word + (0x80 - 'A') * EACH_BYTE) & ~(word + (0x7f - 'Z') * EACH_BYTE);
       LONGS.set(bytes, offset, word | (upperCase & HIGH_BITS) >>> 2);
     }
-    return length;
+    return true;
   }
 
   /** Returns whether the last {@link #loadFolded} changed more than the case of ASCII letters. */

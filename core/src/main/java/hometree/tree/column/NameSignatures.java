@@ -72,7 +72,7 @@ public final class NameSignatures {
     long[] words = new long[rows.length == 0 ? 0 : endRow - firstRow];
     NameBuffer buffer = new NameBuffer(columns.getTable());
     for (int row : rows) {
-      int length = buffer.loadSearchForm(row);
+      int length = buffer.loadSearchText(row);
       for (long rest = computeSignature(buffer.getBytes(), length); rest != 0; rest &= rest - 1) {
         words[getWordIndex(Long.numberOfTrailingZeros(rest), row - firstRow)] |= 1L << row;
       }

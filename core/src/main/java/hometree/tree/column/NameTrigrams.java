@@ -129,7 +129,7 @@ public final class NameTrigrams {
     IntConsumer addGram = hash -> words[getFilterBit(hash) >>> 6] |= 1L << getFilterBit(hash);
     for (int row : rows) {
       int wordIndex = (row - firstRow) / Long.SIZE;
-      int length = buffer.loadSearchForm(row);
+      int length = buffer.loadSearchText(row);
       forEachGram(
           buffer.getBytes(),
           length,

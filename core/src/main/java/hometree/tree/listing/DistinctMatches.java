@@ -34,7 +34,7 @@ record DistinctMatches(RuleMatches matches, VisibleMatches visible, RoaringBitma
     int changeLimit =
         Math.max(MIN_CHANGE_LIMIT, visible.rows().getCardinality() / SCANNED_ROWS_PER_CHANGE);
     if (known != null && groups.countChanges(known.matches.copyVersion()) <= changeLimit) {
-      RoaringBitmap changed = known.findChangedRows(visible, groups);
+      RoaringBitmap changed = known.findChangedRows(visible, state);
       if (!changed.cardinalityExceeds(changeLimit)) {
         return new DistinctMatches(
             matches, visible, updateRows(known.rows, changed, visible.rows(), groups));
@@ -55,12 +55,12 @@ record DistinctMatches(RuleMatches matches, VisibleMatches visible, RoaringBitma
         + SharedBitmaps.countUnsharedBytes(rows, visible.rows());
   }
 
-  /** Returns the rows whose match has changed, and a member of each group that has changed. */
-  private RoaringBitmap findChangedRows(VisibleMatches current, CopyGroups groups) {
+  /** Returns the rows whose match has changed, and the matches in groups that have changed. */
+  private RoaringBitmap findChangedRows(VisibleMatches current, TreeState state) {
     return RoaringBitmap.or(
         SharedBitmaps.subtract(current.rows(), visible.rows()),
         SharedBitmaps.subtract(visible.rows(), current.rows()),
-        groups.findChangedRows(matches.copyVersion()));
+        RoaringBitmap.and(state.loadRegroupedRows(matches.copyVersion()), current.rows()));
   }
 
   private static RoaringBitmap updateRows(

@@ -104,9 +104,14 @@ public final class ListingLoader {
         loadMembership(key, known -> computeMatches(key.rule(), (DistinctMatches) known));
   }
 
-  private DistinctMatches computeMatches(Rule rule, @Nullable DistinctMatches cached) {
+  /** Returns {@code cached}, or else the stored matches of {@code rule}, or null. */
+  @Nullable DistinctMatches findKnownMatches(Rule rule, @Nullable DistinctMatches cached) {
     StoredMatches stored = cache.findStoredMatches();
-    DistinctMatches known = cached == null && stored != null ? stored.findMatches(rule) : cached;
+    return cached == null && stored != null ? stored.findMatches(rule) : cached;
+  }
+
+  private DistinctMatches computeMatches(Rule rule, @Nullable DistinctMatches cached) {
+    DistinctMatches known = findKnownMatches(rule, cached);
     return known != null && known.rowCount() == state.getRowCount()
         ? known
         : DistinctMatches.compute(state, rule, known);

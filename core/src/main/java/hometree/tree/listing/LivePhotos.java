@@ -2,11 +2,14 @@ package hometree.tree.listing;
 
 import hometree.index.RecordTable;
 import hometree.model.Id;
+import hometree.tree.column.ExtensionCodes;
 import hometree.tree.column.Names;
 import hometree.tree.order.HashLookup;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,13 @@ import org.jspecify.annotations.Nullable;
 public final class LivePhotos {
   private static final List<String> PHOTO_EXTENSIONS = List.of(".heic", ".heif", ".jpg", ".jpeg");
   private static final List<String> VIDEO_EXTENSIONS = List.of(".mov", ".mp4");
+
+  /** All are exact, because the extensions have kinds. */
+  private static final IntSet PAIRABLE_CODES =
+      IntOpenHashSet.toSet(
+          Stream.concat(PHOTO_EXTENSIONS.stream(), VIDEO_EXTENSIONS.stream())
+              .mapToInt(extension -> ExtensionCodes.encodeExtension(extension.substring(1))));
+
   private static final BinaryOperator<Member> LEAST_ID =
       BinaryOperator.minBy(Comparator.comparing(Member::id));
 
@@ -72,6 +83,11 @@ public final class LivePhotos {
   public static boolean hasPairableExtension(String name) {
     String extension = Names.foldText(name.substring(Names.findExtensionDot(name)));
     return PHOTO_EXTENSIONS.contains(extension) || VIDEO_EXTENSIONS.contains(extension);
+  }
+
+  /** As {@link #hasPairableExtension}, for one of the {@link ExtensionCodes}. */
+  public static boolean isPairableCode(int extensionCode) {
+    return PAIRABLE_CODES.contains(extensionCode);
   }
 
   private static Set<String> selectStems(String[] names) {

@@ -7,7 +7,6 @@ import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.BackupCopies;
-import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -71,17 +70,12 @@ final class RowEdits {
 
   private RoaringBitmap findEditedRows(List<String> fields) {
     RoaringBitmap records = RoaringBitmap.or(fields.stream().map(recordsByField::get).iterator());
-    RoaringBitmap rows =
-        RoaringBitmap.bitmapOfUnordered(
-            records.stream().map(state.snapshot::findRow).filter(row -> row != NONE).toArray());
+    RoaringBitmap rows = state.findRows(records);
     Component.forEachComponent(
         state.snapshot,
         RoaringBitmap.and(records, state.annotations.getCandidates(Fields.EDGE_PREFIX)),
         component -> component.streamMemberRows().forEach(rows::add));
-    CopyGroups groups = state.getCopyGroups();
-    groups.forEachGroupOf(
-        RoaringBitmap.bitmapOf(rows.stream().filter(groups::isGrouped).toArray()), rows::add);
-    return rows;
+    return state.addCopies(rows);
   }
 
   private static boolean isDirectoryMove(RecordTable table, int row) {

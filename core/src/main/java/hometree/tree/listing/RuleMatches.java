@@ -3,7 +3,6 @@ package hometree.tree.listing;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.Household;
-import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.RowMap;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.order.SharedBitmaps;
@@ -19,7 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
  * The files that match one rule, and everything outside their rows that the result depends on.
  *
  * @param copyVersion the groups of copies in the snapshot
- * @param readsCopies whether the result depends on them
+ * @param hiddenGroupRows the hidden files and their copies, on which every rule depends
  * @param resolvedPaths the container that each path in the rule named
  */
 record RuleMatches(
@@ -29,14 +28,14 @@ record RuleMatches(
     Household household,
     RoaringBitmap hiddenDirectories,
     RowMap copyVersion,
-    boolean readsCopies,
+    RoaringBitmap hiddenGroupRows,
     Map<String, Integer> resolvedPaths)
     implements CacheSlot.Membership {
 
   /** Testing one row and its copies costs about as much as scanning this many. */
   private static final int SCANNED_ROWS_PER_TEST = 256;
 
-  /** The same for a row of {@link RowEdits}, whose copies all rules look up together. */
+  /** The same for an edited or regrouped row, whose copies all rules look up together. */
   private static final int SCANNED_ROWS_PER_EDIT = 32;
 
   private static final int MIN_TEST_LIMIT = 1024;
@@ -70,12 +69,8 @@ record RuleMatches(
         state.household,
         state.annotations.getHiddenDirectories(),
         state.getCopyGroups().getVersion(),
-        dependsOnCopies(state, rule),
+        state.getHiddenGroupRows(),
         resolvedPaths);
-  }
-
-  private static boolean dependsOnCopies(TreeState state, Rule rule) {
-    return rule.dependsOn(Dependency.COPIES) || !state.annotations.getHiddenRecords().isEmpty();
   }
 
   private static RuleEvaluator createEvaluator(
@@ -87,7 +82,7 @@ record RuleMatches(
     return Math.max(MIN_TEST_LIMIT, state.getRowCount() / SCANNED_ROWS_PER_TEST);
   }
 
-  private boolean isUpdatable(TreeState state, Rule rule, ContainerResolver resolver) {
+  boolean isUpdatable(TreeState state, Rule rule, ContainerResolver resolver) {
     return placementEpoch == state.placementEpoch
         && hiddenDirectories.equals(state.annotations.getHiddenDirectories())
         && Math.abs(rowCount - state.getRowCount()) <= state.getRowCount() / MIN_ROWS_PER_CHANGE
@@ -121,25 +116,24 @@ record RuleMatches(
 
   /** Returns the rows of {@code state} whose result may differ although they are not new. */
   private @Nullable IntArrayList findAffectedRows(TreeState state, Rule rule) {
-    CopyGroups groups = state.getCopyGroups();
-    boolean dependsOnCopies = readsCopies || dependsOnCopies(state, rule);
-    if (dependsOnCopies && groups.countChanges(copyVersion) > getTestLimit(state)) {
+    int maxEditCount = state.getRowCount() / SCANNED_ROWS_PER_EDIT + MIN_TEST_LIMIT;
+    boolean dependsOnCopies = rule.dependsOn(Dependency.COPIES);
+    if (dependsOnCopies && state.getCopyGroups().countChanges(copyVersion) > maxEditCount) {
       return null;
     }
     IntArrayList candidates = LiveRows.findReplacedRows(state.snapshot, rowCount);
     RowEdits edits = state.loadEditsSince(rowCount);
-    RoaringBitmap changedRows = edits.loadEditedRows(rule.createFieldTest());
-    if (changedRows.cardinalityExceeds(
-        state.getRowCount() / SCANNED_ROWS_PER_EDIT + MIN_TEST_LIMIT)) {
+    RoaringBitmap changedRows =
+        RoaringBitmap.or(
+            edits.loadEditedRows(rule.createFieldTest()),
+            dependsOnCopies
+                ? state.loadRegroupedRows(copyVersion)
+                : RoaringBitmap.xor(hiddenGroupRows, state.getHiddenGroupRows()));
+    changedRows.remove(state.getRowCount(), (long) Integer.MAX_VALUE);
+    if (changedRows.cardinalityExceeds(maxEditCount)) {
       return null;
     }
     candidates.addElements(candidates.size(), changedRows.toArray());
-    if (dependsOnCopies) {
-      RoaringBitmap regroupedRows = groups.findChangedRows(copyVersion).clone();
-      regroupedRows.remove(state.getRowCount(), (long) Integer.MAX_VALUE);
-      groups.forEachGroupOf(
-          regroupedRows, members -> candidates.addElements(candidates.size(), members));
-    }
     boolean dependsOnPaths = rule.dependsOn(Dependency.PATHS) || !hiddenDirectories.isEmpty();
     IntArrayList movedDirectories =
         dependsOnPaths ? new IntArrayList(edits.movedDirectories) : new IntArrayList();

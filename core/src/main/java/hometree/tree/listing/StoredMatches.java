@@ -27,14 +27,18 @@ public record StoredMatches(TreeState state, SnapshotValues values) {
 
   /** Adds the matches of {@code rule} if they can be updated from cached or stored ones. */
   public void storeIfKnown(Rule rule) {
-    ListingKey.Matches key = new ListingKey.Matches(rule);
-    CacheSlot slot = state.cache.findSlot(key);
-    StoredMatches stored = state.cache.findStoredMatches();
-    if ((slot == null || slot.membership == null)
-        && (stored == null || !stored.values.getKeys().contains(formatKey(rule)))) {
-      return;
+    CacheSlot slot = state.cache.findSlot(new ListingKey.Matches(rule));
+    DistinctMatches known =
+        new ListingLoader(state, false)
+            .findKnownMatches(rule, slot == null ? null : (DistinctMatches) slot.membership);
+    if (known != null && known.matches().isUpdatable(state, rule, new ContainerResolver(state))) {
+      storeMatches(rule);
     }
-    DistinctMatches distinct = new ListingLoader(state, false).loadMatches(key);
+  }
+
+  public void storeMatches(Rule rule) {
+    DistinctMatches distinct =
+        new ListingLoader(state, false).loadMatches(new ListingKey.Matches(rule));
     RoaringBitmap matching = distinct.matches().rows();
     RoaringBitmap visible = distinct.visible().rows();
     ByteWriter paths =

@@ -18,6 +18,7 @@ import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.CopyIndex;
 import hometree.tree.copies.GroupingContext;
+import hometree.tree.copies.RowMap;
 import hometree.tree.derived.IndexSource;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
@@ -36,6 +37,7 @@ import hometree.tree.usage.StorageRows;
 import hometree.tree.usage.SubtreeSums;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,8 @@ public final class TreeState {
   private volatile @Nullable Clutter clutter;
   private volatile @Nullable RowEdits recentEdits;
   private final AtomicInteger uncomparedCount = new AtomicInteger(-1);
+  private volatile Map.@Nullable Entry<RowMap, RoaringBitmap> recentRegroupedRows;
+  private volatile @Nullable RoaringBitmap hiddenGroupRows;
   private final boolean hasDeletedVolume;
   private final long hiddenFileCount;
 
@@ -274,6 +278,45 @@ public final class TreeState {
     return edits;
   }
 
+  /**
+   * Returns all members of the groups of copies that differ in {@code version}, and the rows that
+   * have left a group. Most cached rules have the same version, so the recent result is kept.
+   */
+  public RoaringBitmap loadRegroupedRows(RowMap version) {
+    Map.Entry<RowMap, RoaringBitmap> recent = recentRegroupedRows;
+    if (recent == null || !recent.getKey().equals(version)) {
+      RoaringBitmap rows = getCopyGroups().findChangedRows(version);
+      rows.remove(getRowCount(), (long) Integer.MAX_VALUE);
+      recent = Map.entry(version, addCopies(rows));
+      recentRegroupedRows = recent;
+    }
+    return recent.getValue();
+  }
+
+  /** Returns the members of the groups of copies that have a hidden file. */
+  RoaringBitmap getHiddenGroupRows() {
+    RoaringBitmap rows = hiddenGroupRows;
+    if (rows == null) {
+      rows = addCopies(findRows(annotations.getHiddenRecords()));
+      hiddenGroupRows = rows;
+    }
+    return rows;
+  }
+
+  /** Adds the copies of {@code rows} to them, and returns them. */
+  public RoaringBitmap addCopies(RoaringBitmap rows) {
+    CopyGroups groups = getCopyGroups();
+    groups.forEachGroupOf(
+        RoaringBitmap.bitmapOf(rows.stream().filter(groups::isGrouped).toArray()), rows::add);
+    return rows;
+  }
+
+  /** Returns the current rows of those of {@code records} that have one. */
+  public RoaringBitmap findRows(RoaringBitmap records) {
+    return RoaringBitmap.bitmapOfUnordered(
+        records.stream().map(snapshot::findRow).filter(row -> row != NONE).toArray());
+  }
+
   /** Derives the state of a later snapshot of the same table. */
   public TreeState advanceTo(ReplicaSnapshot later) {
     return new TreeState(this, later, segments, cache, viewer);
@@ -328,7 +371,7 @@ public final class TreeState {
         && (showsAllVolumes() || isVolumeShown(layout.findVolume(layout.getContainer(row))));
   }
 
-  private boolean showsAllVolumes() {
+  boolean showsAllVolumes() {
     return !hasDeletedVolume && household.retiredVolumes().isEmpty();
   }
 

@@ -14,11 +14,13 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of visible rows that change without a new revision, as text. Most rows have the empty
@@ -28,16 +30,62 @@ public final class DerivedValues {
   /** The members of a larger group share one computation. */
   private static final int MAX_UNCACHED_GROUP_SIZE = 16;
 
+  private record GroupPosition(long stream, long distance, int index) {}
+
+  /** A group of copies, in their order of preference. */
+  private final class Group {
+    final int[] members;
+    int visibleCount;
+    int firstVisibleRow;
+    @Nullable String directories;
+
+    Group(int[] members) {
+      this.members = members;
+      for (int member : members) {
+        if (view.getVisibleRows().contains(member)) {
+          firstVisibleRow = visibleCount == 0 ? member : firstVisibleRow;
+          if (isLarge()) {
+            largeGroupsByRow.put(member, this);
+            indexesByRow.put(member, visibleCount);
+          }
+          visibleCount++;
+        }
+      }
+    }
+
+    boolean isLarge() {
+      return members.length > MAX_UNCACHED_GROUP_SIZE;
+    }
+
+    /** Returns the index of {@code row} among the visible members. */
+    int findIndex(int row) {
+      if (isLarge()) {
+        return indexesByRow.get(row);
+      }
+      int visibleIndex = 0;
+      for (int index = 0; members[index] != row; index++) {
+        boolean isVisible =
+            visibleCount == members.length || view.getVisibleRows().contains(members[index]);
+        visibleIndex += isVisible ? 1 : 0;
+      }
+      return visibleIndex;
+    }
+  }
+
   private final RecordView view;
   private final TreeState state;
   private final CopyGroups groups;
-  private final Int2ObjectMap<String> directoriesByRow = new Int2ObjectOpenHashMap<>();
-
-  private final Int2ObjectMap<int[]> membersByRow = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Group> largeGroupsByRow = new Int2ObjectOpenHashMap<>();
   private final Int2IntMap indexesByRow = new Int2IntOpenHashMap();
   private final Int2ObjectMap<String> devicesByContainer = new Int2ObjectOpenHashMap<>();
   private final RowColumns columns;
   private final ListedNames names;
+  private int recentRow;
+  private @Nullable Group recentGroup;
+  private long[] recentParents = {};
+  private String recentDirectories = "";
+  private @Nullable GroupPosition recentPosition;
+  private String recentGroupText = "";
 
   public DerivedValues(RecordView view) {
     this.view = view;
@@ -116,23 +164,36 @@ public final class DerivedValues {
     if (!groups.isGrouped(row) || !names.isPairable(row)) {
       return "";
     }
-    String cached = directoriesByRow.get(row);
-    if (cached != null) {
-      return cached;
-    }
+    Group group = loadGroup(row);
     ScopeFacts scopeFacts = view.scopeFacts;
-    int[] members = groups.getMembers(row);
-    Set<Id> directories = new TreeSet<>();
-    for (int copy : members) {
-      if (scopeFacts == null || scopeFacts.isSharedStem(names.hashStem(row, copy))) {
-        directories.add(state.table.getRecordId(state.table.getParentRecord(copy)));
+    if (scopeFacts != null) {
+      return formatDirectories(
+          IntStream.of(group.members)
+              .filter(copy -> scopeFacts.isSharedStem(names.hashStem(row, copy)))
+              .toArray());
+    }
+    if (group.directories == null) {
+      group.directories = formatDirectories(group.members);
+    }
+    return group.directories;
+  }
+
+  /** The neighbors in a mirrored directory have the same result, so the recent one is kept. */
+  private String formatDirectories(int[] copies) {
+    long[] parents = new long[copies.length];
+    state.table.readParentRecords(copies, copies.length, parents);
+    Arrays.sort(parents);
+    if (!Arrays.equals(parents, recentParents)) {
+      recentParents = parents;
+      Set<Id> directories = new TreeSet<>();
+      for (long parent : parents) {
+        directories.add(state.table.getRecordId((int) parent));
       }
+      StringJoiner text = new StringJoiner(" ");
+      directories.forEach(directory -> text.add(directory.toString()));
+      recentDirectories = text.toString();
     }
-    String text = directories.stream().map(Id::toString).collect(Collectors.joining(" "));
-    if (scopeFacts == null && members.length > MAX_UNCACHED_GROUP_SIZE) {
-      IntStream.of(members).forEach(member -> directoriesByRow.put(member, text));
-    }
-    return text;
+    return recentDirectories;
   }
 
   /**
@@ -141,25 +202,35 @@ public final class DerivedValues {
    * number, which is the same for the neighbors in a mirrored directory.
    */
   public String formatCopyGroup(int row) {
-    int[] members = membersByRow.get(row);
-    if (members == null) {
-      members =
-          IntStream.of(groups.getMembers(row)).filter(view.getVisibleRows()::contains).toArray();
-      for (int index = 0; index < members.length; index++) {
-        membersByRow.put(members[index], members);
-        indexesByRow.put(members[index], index);
-      }
-    }
-    if (members.length < 2) {
+    Group group = loadGroup(row);
+    if (group.visibleCount < 2) {
       return "";
     }
-    Id first = view.getId(members[0]);
-    long distance = first.sequence() - view.getId(row).sequence();
-    return HexFormat.of().toHexDigits(first.stream())
-        + " "
-        + distance
-        + " "
-        + indexesByRow.get(row);
+    Id first = view.getId(group.firstVisibleRow);
+    GroupPosition position =
+        new GroupPosition(
+            first.stream(), first.sequence() - view.getId(row).sequence(), group.findIndex(row));
+    if (!position.equals(recentPosition)) {
+      recentPosition = position;
+      recentGroupText =
+          HexFormat.of().toHexDigits(position.stream())
+              + " "
+              + position.distance()
+              + " "
+              + position.index();
+    }
+    return recentGroupText;
+  }
+
+  private Group loadGroup(int row) {
+    if (recentGroup == null || recentRow != row) {
+      recentRow = row;
+      recentGroup = largeGroupsByRow.get(row);
+      if (recentGroup == null) {
+        recentGroup = new Group(groups.getMembers(row));
+      }
+    }
+    return recentGroup;
   }
 
   /** Returns the ID of the nearest visible directory above {@code row}, unless it is the parent. */

@@ -70,7 +70,7 @@ public final class FolderOutline {
   FolderOutline(RecordSource source) {
     this.source = source;
     state = source.state();
-    linkedRows = RecordView.findRows(state, state.annotations.getCandidates(Fields.LINK_PREFIX));
+    linkedRows = state.findRows(state.annotations.getCandidates(Fields.LINK_PREFIX));
     addSubtree(new Location.OfFolder(state.folders.root), null);
     for (RecordSource.PathFolder folder : source.pathFolders()) {
       String id = new EntryFactory(state).createEntry(folder.location()).id();

@@ -1,6 +1,5 @@
 package hometree.tree.records;
 
-import hometree.tree.column.Kind;
 import hometree.tree.column.Names;
 import hometree.tree.listing.LivePhotos;
 import hometree.tree.listing.TreeState;
@@ -13,11 +12,9 @@ record ListedNames(TreeState state) {
   }
 
   boolean isPairable(int row) {
-    Kind kind = state.classifyFile(row);
-    return (kind == Kind.PHOTO
-            || kind == Kind.VIDEO
-            || state.displayNames.getRenamedRows().contains(row))
-        && LivePhotos.hasPairableExtension(readName(row));
+    return state.displayNames.getRenamedRows().contains(row)
+        ? LivePhotos.hasPairableExtension(readName(row))
+        : LivePhotos.isPairableCode(state.getColumns().getExtensionCode(row));
   }
 
   /** Hashes the stem of the name of {@code row} with the directory of {@code copy}. */

@@ -16,6 +16,7 @@ import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
 import hometree.tree.listing.Location;
+import hometree.tree.listing.ShownRows;
 import hometree.tree.listing.TreeState;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.order.SharedBitmaps;
@@ -76,7 +77,7 @@ public final class RecordView {
     if (scopeRows != null) {
       visibleRows = scopeRows;
     } else if (base == null || changedRows == null) {
-      visibleRows = selectShownRows(RoaringBitmap.bitmapOfRange(0, state.getRowCount()));
+      visibleRows = ShownRows.listRows(state);
     } else {
       visibleRows =
           SharedBitmaps.unite(
@@ -91,18 +92,18 @@ public final class RecordView {
         row = state.snapshot.nextConflictedRow(row + 1)) {
       conflictedRows.add(row);
     }
-    namedRows = findRows(state, state.annotations.getCandidates(Fields.DISPLAY_NAME));
+    namedRows = state.findRows(state.annotations.getCandidates(Fields.DISPLAY_NAME));
     addRowSets();
     if (base == null || changedRows == null) {
-      annotatedRows = findRows(state, state.annotations.computeAllCandidates());
+      annotatedRows = state.findRows(state.annotations.computeAllCandidates());
       annotatedRows.and(visibleRows); // A copy outside the scope must not show as an annotation.
-      addCopies(annotatedRows);
+      state.addCopies(annotatedRows);
       annotatedRows.and(visibleRows);
       difference = null;
     } else {
       RoaringBitmap regroupedRows = findRegroupedRows(base, changedRows);
       RoaringBitmap editedRows = RoaringBitmap.or(findEditedRows(changedRows), regroupedRows);
-      addCopies(editedRows);
+      state.addCopies(editedRows);
       annotatedRows = updateAnnotatedRows(base, editedRows);
       difference = compareWith(base, regroupedRows, editedRows);
     }
@@ -178,18 +179,13 @@ public final class RecordView {
     return state.table.getRecordId(state.table.getRecord(row));
   }
 
-  static RoaringBitmap findRows(TreeState state, RoaringBitmap records) {
-    return RoaringBitmap.bitmapOfUnordered(
-        records.stream().map(state.snapshot::findRow).filter(row -> row != NONE).toArray());
-  }
-
   private void addRowSets() {
     rowSets.putAll(outline.rowSets);
     rowSets.put("searchable", source.findMatches().apply(SEARCHABLE_RULE));
     rowSets.put(
         "directories", Bitmaps.intersectWords(visibleRows, state.getColumns()::getDirectoryWord));
     // A block has only visible rows, so these sets may have others too.
-    rowSets.put("hidden", findRows(state, state.annotations.getHiddenRecords()));
+    rowSets.put("hidden", state.findRows(state.annotations.getHiddenRecords()));
     rowSets.put("lost", state.layout.getAdoptedRows(DiskLayout.LOST));
     rowSets.put("clutter", state.getClutter().getRows());
     if (scopeFacts != null) {
@@ -239,21 +235,11 @@ public final class RecordView {
     return shownRows.get();
   }
 
-  private void addCopies(RoaringBitmap rows) {
-    CopyGroups groups = state.getCopyGroups();
-    groups.forEachGroupOf(
-        RoaringBitmap.bitmapOf(rows.stream().filter(groups::isGrouped).toArray()), rows::add);
-  }
-
   /** Returns {@code changedRows} and the rows whose group of copies has changed. */
   private RoaringBitmap findRegroupedRows(RecordView old, RoaringBitmap changedRows) {
-    RoaringBitmap rows =
-        RoaringBitmap.or(
-            changedRows,
-            state.getCopyGroups().findChangedRows(old.state.getCopyGroups().getVersion()));
-    rows.remove(state.getRowCount(), (long) Integer.MAX_VALUE);
-    addCopies(rows);
-    return rows;
+    return RoaringBitmap.or(
+        state.addCopies(changedRows.clone()),
+        state.loadRegroupedRows(old.state.getCopyGroups().getVersion()));
   }
 
   /** {@code editedRows} has whole groups of copies. */
@@ -263,7 +249,7 @@ public final class RecordView {
             RoaringBitmap.and(editedRows, visibleRows).stream()
                 .filter(row -> state.annotations.isCandidate(state.table.getRecord(row)))
                 .toArray());
-    addCopies(rows);
+    state.addCopies(rows);
     rows.and(visibleRows);
     return SharedBitmaps.unite(SharedBitmaps.subtract(old.annotatedRows, editedRows), rows);
   }
@@ -316,7 +302,7 @@ public final class RecordView {
         records.add(table.getRecord(row));
       }
     }
-    RoaringBitmap rows = findRows(state, records);
+    RoaringBitmap rows = state.findRows(records);
     Component.forEachComponent(
         state.snapshot,
         RoaringBitmap.and(records, state.annotations.getCandidates(Fields.EDGE_PREFIX)),

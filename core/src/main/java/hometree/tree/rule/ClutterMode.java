@@ -31,7 +31,7 @@ public enum ClutterMode {
       Rule rule, Predicate<String> isClutterPath, Predicate<String> isClutterName) {
     Expression expression = rule.getExpression();
     for (ClutterMode mode : values()) {
-      if (expression.containsTerm(new Literal(Key.CLUTTER, mode.getText())::equals)) {
+      if (rule.containsTerm(new Literal(Key.CLUTTER, mode.getText())::equals)) {
         return mode;
       }
     }

@@ -89,7 +89,7 @@ final class FilterCompiler {
     if (!resolver.showsAllFiles()) {
       filter = RowFilter.ofAll(filter, locations.createShownFilter());
     }
-    return expression.containsTerm(term -> term.key() == Key.HIDDEN)
+    return rule.containsTerm(term -> term.key() == Key.HIDDEN)
         ? filter
         : RowFilter.ofAll(filter, compileExpression(new Literal(Key.HIDDEN, "false"), false));
   }
@@ -193,7 +193,7 @@ final class FilterCompiler {
   }
 
   private RowFilter compilePattern(Pattern term, boolean isExcluding) {
-    Glob glob = createGlob(term, isExact);
+    Glob glob = rule.getGlob(term);
     return switch (term.key()) {
       case PATH -> locations.createPathFilter(term, columns, glob);
       case DEVICE -> locations.createDeviceFilter(term, glob);

@@ -233,7 +233,14 @@ public final class Glob {
 
   /** Loads the data of {@code row} in the form that this pattern reads, and returns its length. */
   int loadText(NameBuffer buffer, int row) {
-    return matching == Matching.EXACT ? buffer.loadFolded(row) : buffer.loadSearchForm(row);
+    return matching == Matching.EXACT ? buffer.loadFolded(row) : buffer.loadSearchText(row);
+  }
+
+  /** As the other method, given the data of {@code row} as a range of {@code source}. */
+  int loadText(NameBuffer buffer, int row, byte[] source, int from, int to) {
+    return matching == Matching.EXACT
+        ? buffer.loadFolded(row)
+        : buffer.loadSearchText(row, source, from, to);
   }
 
   /** Returns which of 64 rows have a name that needs {@link #loadText} to be matched. */

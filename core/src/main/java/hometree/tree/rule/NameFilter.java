@@ -14,6 +14,7 @@ import java.util.function.IntFunction;
  * <p>Reading and folding one name costs far more than matching it. So the stored bytes of up to 64
  * rows are copied at once and searched, eight positions at a time, for three bytes of a literal
  * that every match contains. Only the rows with a hit run the automaton, on the unfolded bytes.
+ * Names that folding changes beyond ASCII case are folded from that copy.
  */
 final class NameFilter implements RowFilter {
   private static final VarHandle LONGS =
@@ -29,6 +30,7 @@ final class NameFilter implements RowFilter {
   private final Glob glob;
   private final byte[] literal;
   private final IntFunction<long[]> stateFunction;
+  private final NameBuffer buffer;
   private final RowFilter foldingFilter;
   private final byte[] bytes;
   private final int[] rows = new int[Long.SIZE + 1];
@@ -47,7 +49,7 @@ final class NameFilter implements RowFilter {
     this.literal = literal;
     this.stateFunction = stateFunction;
     this.bytes = new byte[MAX_BULK_BYTES + Long.BYTES];
-    NameBuffer buffer = new NameBuffer(table);
+    this.buffer = new NameBuffer(table);
     this.foldingFilter =
         RowFilter.ofPredicate(row -> {
           int length = glob.loadText(buffer, row);
@@ -62,28 +64,37 @@ final class NameFilter implements RowFilter {
 
   @Override
   public long filterWord(int firstRow, long candidates) {
-    long plainRows = candidates & ~glob.getFoldingWord(columns, firstRow / Long.SIZE);
-    if (!isDense(plainRows)) {
+    if (!isDense(candidates)) {
       return foldingFilter.filterWord(firstRow, candidates);
     }
-    int fromRow = firstRow + Long.numberOfTrailingZeros(plainRows);
-    int toRow = firstRow + Long.SIZE - Long.numberOfLeadingZeros(plainRows);
+    int fromRow = firstRow + Long.numberOfTrailingZeros(candidates);
+    int toRow = firstRow + Long.SIZE - Long.numberOfLeadingZeros(candidates);
     long start = table.getDataPosition(fromRow);
     long length = table.getDataPosition(toRow) - start;
     if (length > MAX_BULK_BYTES) {
       return foldingFilter.filterWord(firstRow, candidates);
     }
     table.copyDataRange(start, bytes, (int) length);
-    long matches = foldingFilter.filterWord(firstRow, candidates & ~plainRows);
+    long foldedRows = candidates & glob.getFoldingWord(columns, firstRow / Long.SIZE);
     int hit = findPossibleLiteral(0, (int) length);
-    if (hit > length) {
-      return matches;
+    if (hit > length && foldedRows == 0) {
+      return 0;
     }
     for (int row = fromRow; row <= toRow; row++) {
       rows[row - fromRow] = row;
     }
     table.readDataPositions(rows, toRow - fromRow + 1, positions);
-    for (long rest = plainRows; rest != 0 && hit <= length; rest &= rest - 1) {
+    long matches = 0;
+    for (long rest = foldedRows; rest != 0; rest &= rest - 1) {
+      int row = firstRow + Long.numberOfTrailingZeros(rest);
+      int from = (int) (positions[row - fromRow] - start);
+      int to = (int) (positions[row - fromRow + 1] - start);
+      int textLength = glob.loadText(buffer, row, bytes, from, to);
+      if (glob.matchesSuffix(stateFunction.apply(row), buffer.getBytes(), 0, textLength)) {
+        matches |= 1L << row;
+      }
+    }
+    for (long rest = candidates & ~foldedRows; rest != 0 && hit <= length; rest &= rest - 1) {
       int row = firstRow + Long.numberOfTrailingZeros(rest);
       int from = (int) (positions[row - fromRow] - start);
       if (hit < from) {

@@ -4,8 +4,11 @@ import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.tree.copies.BackupCopies;
+import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,11 @@ public final class Rule {
   private final boolean listsDirectories;
   private final boolean excludesByCopies;
   private final String canonicalText;
+  private final List<Expression.Term> terms;
+
+  /** Each update of a folder needs them again, but they may take far more memory than the rule. */
+  private volatile SoftReference<Map<Expression.Pattern, Glob>> cachedGlobs =
+      new SoftReference<>(null);
 
   private Rule(Expression expression, boolean listsDirectories) {
     this(expression, expression, listsDirectories, true);
@@ -53,6 +61,7 @@ public final class Rule {
     this.listsDirectories = listsDirectories;
     this.expression = expression;
     this.canonicalText = CanonicalForm.formatExpression(expression);
+    this.terms = expression.streamTerms().toList();
   }
 
   /**
@@ -77,10 +86,10 @@ public final class Rule {
   public static Rule parseSearch(String text) {
     Rule rule = parse(text);
     boolean listsDirectories =
-        rule.expression.containsTerm(new Expression.Literal(Key.SHOW, "directories")::equals)
+        rule.containsTerm(new Expression.Literal(Key.SHOW, "directories")::equals)
             || (!rule.matchesExactly()
                 && rule.expression.containsPositiveTerm(term -> DIRECTORY_KEYS.contains(term.key()))
-                && !rule.expression.containsTerm(term -> FILE_KEYS.contains(term.key())));
+                && !rule.containsTerm(term -> FILE_KEYS.contains(term.key())));
     return rule.addExactName(text, listsDirectories);
   }
 
@@ -109,23 +118,22 @@ public final class Rule {
     return switch (dependency) {
       case PROPERTIES -> true;
       case REFERENCE_DATE ->
-          expression.containsTerm(
+          containsTerm(
               term -> term instanceof Expression.Past || term instanceof Expression.Calendar);
       case COPIES ->
           (hasKey(Key.TEXT) && expression.containsNegation())
-              || expression.containsTerm(this::testsOldestCopy)
-              || expression.containsTerm(term -> term.key().dependsOn(dependency));
-      default -> expression.containsTerm(term -> term.key().dependsOn(dependency));
+              || containsTerm(this::testsOldestCopy)
+              || containsTerm(term -> term.key().dependsOn(dependency));
+      default -> containsTerm(term -> term.key().dependsOn(dependency));
     };
   }
 
   /** Returns a test for the property fields whose change can alter whether a file matches. */
   public Predicate<String> createFieldTest() {
     List<Glob> tagGlobs =
-        expression
-            .streamTerms()
+        terms.stream()
             .filter(term -> term.key() == Key.TAG || term.key() == Key.TEXT)
-            .map(term -> FilterCompiler.createGlob((Expression.Pattern) term, matchesExactly()))
+            .map(term -> getGlob((Expression.Pattern) term))
             .toList();
     boolean readsRating = hasKey(Key.RATING);
     boolean readsNote = hasKey(Key.NOTE) || hasKey(Key.TEXT);
@@ -143,7 +151,7 @@ public final class Rule {
 
   /** Returns whether every matching file is listed, instead of one per group of copies. */
   public boolean showsCopies() {
-    return expression.containsTerm(new Expression.Literal(Key.SHOW, "copies")::equals);
+    return containsTerm(new Expression.Literal(Key.SHOW, "copies")::equals);
   }
 
   /**
@@ -191,8 +199,27 @@ public final class Rule {
     return hasKey(Key.COPIES);
   }
 
+  /** Returns the compiled form of one of this rule's terms. */
+  Glob getGlob(Expression.Pattern term) {
+    Map<Expression.Pattern, Glob> globs = cachedGlobs.get();
+    if (globs == null) {
+      globs = new ConcurrentHashMap<>();
+      cachedGlobs = new SoftReference<>(globs);
+    }
+    return globs.computeIfAbsent(term, _ -> FilterCompiler.createGlob(term, matchesExactly()));
+  }
+
+  boolean containsTerm(Predicate<Expression.Term> predicate) {
+    for (Expression.Term term : terms) {
+      if (predicate.test(term)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean hasKey(Key key) {
-    return expression.containsTerm(term -> term.key() == key);
+    return containsTerm(term -> term.key() == key);
   }
 
   /** Returns the canonical text without the name that {@link #parseFilter} adds. */

@@ -44,7 +44,8 @@ public final class RuleEvaluator {
   /** Scans the rows from {@code fromRow} on, in parallel on the executor of the columns. */
   public RoaringBitmap findMatchingRows(int fromRow) {
     if (fromRow > 0) {
-      return scanRows(fromRow);
+      // Most single changes are properties, for which no filter needs to be compiled.
+      return hasEntriesFrom(fromRow) ? scanRows(fromRow) : new RoaringBitmap();
     }
     FULL_SCANS.acquireUninterruptibly();
     try {
@@ -52,6 +53,20 @@ public final class RuleEvaluator {
     } finally {
       FULL_SCANS.release();
     }
+  }
+
+  private boolean hasEntriesFrom(int fromRow) {
+    for (int row = fromRow; row < snapshot.getRowCount(); row = (row | (Long.SIZE - 1)) + 1) {
+      if (getEntryWord(row / Long.SIZE) >>> row != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long getEntryWord(int wordIndex) {
+    long directories = rule.listsDirectories() ? columns.getDirectoryWord(wordIndex) : 0;
+    return snapshot.getLiveWord(wordIndex) & (columns.getFileWord(wordIndex) | directories);
   }
 
   private RoaringBitmap scanRows(int fromRow) {
@@ -114,8 +129,7 @@ public final class RuleEvaluator {
   }
 
   private long filterWord(RowFilter filter, int wordIndex, long mask) {
-    long directories = rule.listsDirectories() ? columns.getDirectoryWord(wordIndex) : 0;
-    long entries = snapshot.getLiveWord(wordIndex) & (columns.getFileWord(wordIndex) | directories);
+    long entries = getEntryWord(wordIndex);
     return entries == 0 ? 0 : filter.filterWord(wordIndex * Long.SIZE, entries & mask);
   }
 }

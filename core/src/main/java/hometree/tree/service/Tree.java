@@ -49,7 +49,7 @@ public final class Tree implements AutoCloseable {
   private final Job usageJob;
   private final Job expiryJob;
   private final LegacyFolderEdits legacyFolderEdits;
-  private volatile Supplier<ValueWriter> valueWriterFactory = () -> (_, _, _) -> {};
+  private volatile Supplier<@Nullable ValueWriter> valueWriterFactory = () -> null;
 
   /** Creates a tree that uses no thread and does no work ahead of requests. */
   public Tree(Replica replica) {
@@ -150,7 +150,7 @@ public final class Tree implements AutoCloseable {
   }
 
   /** {@code factory} is called before the snapshot that its writer receives is taken. */
-  public void setValueWriterFactory(Supplier<ValueWriter> factory) {
+  public void setValueWriterFactory(Supplier<@Nullable ValueWriter> factory) {
     valueWriterFactory = factory;
   }
 

@@ -181,18 +181,18 @@ public final class TreeIndex {
 
   /**
    * Publishes the {@link SnapshotValues} of the newest snapshot, and returns it. They have the
-   * known matches of the folders' rules and what {@code writer} adds, until {@code shouldStop}.
-   * Calls must not overlap.
+   * matches of the folders' rules and what {@code writer} adds, until {@code shouldStop}. Without a
+   * writer, which needs every rule, none is evaluated from scratch. Calls must not overlap.
    */
-  public ReplicaSnapshot storeValues(ValueWriter writer, BooleanSupplier shouldStop) {
+  public ReplicaSnapshot storeValues(@Nullable ValueWriter writer, BooleanSupplier shouldStop) {
     TreeState state = getState();
     StoredMatches matches = new StoredMatches(state, new SnapshotValues(state.snapshot));
     Stream.concat(
             Stream.of(Rule.parseSearch(RecordView.SEARCHABLE_RULE)),
             state.folders.listRules().stream())
         .takeWhile(_ -> !shouldStop.getAsBoolean())
-        .forEach(matches::storeIfKnown);
-    if (!shouldStop.getAsBoolean()) {
+        .forEach(writer == null ? matches::storeIfKnown : matches::storeMatches);
+    if (writer != null && !shouldStop.getAsBoolean()) {
       writer.writeValues(
           new SnapshotView(state, cursors).getRecordSource(), matches.values(), shouldStop);
     }

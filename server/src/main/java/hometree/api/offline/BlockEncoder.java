@@ -3,7 +3,6 @@ package hometree.api.offline;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.tree.copies.CopyGroups;
-import hometree.tree.listing.TreeState;
 import hometree.tree.records.DerivedValues;
 import hometree.tree.records.RecordView;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -41,18 +40,10 @@ final class BlockEncoder {
 
   /** {@code rows} and {@code ids} are the results of {@link BlockKey#listRows}. */
   byte[] encodeBlock(int[] rows, IdSet ids, RankTable ranks) {
-    TreeState state = view.getState();
     ByteWriter output = ids.writeTo(new ByteWriter().writeSignedVarint(hashRevisions(rows)));
-    BitSet groupedRanks = new BitSet();
-    CopyGroups groups = state.getCopyGroups();
-    for (int rank = 0; rank < rows.length && !groups.isEmpty(); rank++) {
-      groupedRanks.set(rank, groups.isGrouped(rows[rank]));
-    }
     BitSet namedRanks = ranks.findRanks(view.getNamedRows());
     writeTexts(output, "device", values.formatDevices(rows));
-    writeTexts(output, "copy count", rows, groupedRanks, values::formatCopyCount);
-    writeTexts(output, "copy directories", rows, groupedRanks, values::formatCopyDirectories);
-    writeTexts(output, "copy group", rows, groupedRanks, values::formatCopyGroup);
+    writeCopies(output, rows);
     if (view.isScoped()) {
       BitSet allRanks = new BitSet();
       allRanks.set(0, rows.length);
@@ -68,6 +59,26 @@ final class BlockEncoder {
           }
         });
     return output.toByteArray();
+  }
+
+  /** Takes a row's three values together, because they follow the same links. */
+  private void writeCopies(ByteWriter output, int[] rows) {
+    CopyGroups groups = view.getState().getCopyGroups();
+    if (groups.isEmpty()) {
+      return;
+    }
+    String[] counts = new String[rows.length];
+    String[] directories = new String[rows.length];
+    String[] positions = new String[rows.length];
+    for (int rank = 0; rank < rows.length; rank++) {
+      boolean isGrouped = groups.isGrouped(rows[rank]);
+      counts[rank] = isGrouped ? values.formatCopyCount(rows[rank]) : "";
+      directories[rank] = isGrouped ? values.formatCopyDirectories(rows[rank]) : "";
+      positions[rank] = isGrouped ? values.formatCopyGroup(rows[rank]) : "";
+    }
+    writeTexts(output, "copy count", counts);
+    writeTexts(output, "copy directories", directories);
+    writeTexts(output, "copy group", positions);
   }
 
   static int mixHash(int hash, int value) {

@@ -17,7 +17,6 @@ final class DeltaStream {
   private static final String CONTEXT_KEY = "context";
   private static final String FOLDING_KEY = "folding";
   static final List<String> COMMON_KEYS = List.of(CONTEXT_KEY, FOLDING_KEY);
-  private static final Part FOLDING = new Part(FoldingTable.JSON);
 
   private final CompressedFrame.ZlibWriter writer;
   private final DeltaRequest request;
@@ -30,9 +29,14 @@ final class DeltaStream {
   /**
    * @param vector that of the snapshot of the segments
    * @param context the result of {@link RowContext} for that snapshot
+   * @param folding equal to {@link FoldingTable#PART}
    */
   void writeHeader(
-      VersionVector vector, Part context, List<String> expectedKeys, Json.MemberWriter members)
+      VersionVector vector,
+      Part context,
+      Part folding,
+      List<String> expectedKeys,
+      Json.MemberWriter members)
       throws IOException {
     writeJsonFrame(
         "header",
@@ -43,7 +47,7 @@ final class DeltaStream {
           members.writeMembers(json);
         });
     writePart(CONTEXT_KEY, context);
-    writePart(FOLDING_KEY, FOLDING);
+    writePart(FOLDING_KEY, folding);
   }
 
   /** Writes a part that has no entries, unless the phone has it. */

@@ -40,7 +40,11 @@ final class DeltaWriter {
   void writeDelta(OutputStream output, Json.MemberWriter headerWriter) throws IOException {
     DeltaStream stream = new DeltaStream(output, request);
     stream.writeHeader(
-        view.getState().snapshot.getVector(), index.context, listExpectedKeys(), headerWriter);
+        view.getState().snapshot.getVector(),
+        index.context,
+        index.folding,
+        listExpectedKeys(),
+        headerWriter);
     Set<String> removedKeys = new TreeSet<>(request.digestsByKey().keySet());
     DeltaStream.COMMON_KEYS.forEach(removedKeys::remove);
     removedKeys.remove(OUTLINE_KEY);

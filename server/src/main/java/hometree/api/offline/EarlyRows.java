@@ -38,6 +38,7 @@ final class EarlyRows {
     stream.writeHeader(
         state.snapshot.getVector(),
         context,
+        FoldingTable.PART,
         keys.stream().map(BlockKey::formatPartKey).toList(),
         json -> json.writeBooleanField("partial", true));
     for (BlockKey key : keys) {

@@ -5,8 +5,8 @@ import hometree.tree.column.SearchFolding;
 
 /** Lets the browser fold a query exactly as the names were folded. */
 final class FoldingTable {
-  /** Maps each character that folding changes to its folded form. Must not be modified. */
-  static final byte[] JSON = encodeFoldingTable();
+  /** Maps each character that folding changes to its folded form. Computing it takes 0.5 s. */
+  static final Part PART = new Part(encodeFoldingTable());
 
   private FoldingTable() {}
 

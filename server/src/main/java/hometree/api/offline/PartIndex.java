@@ -32,6 +32,7 @@ final class PartIndex {
 
   final RecordView view;
   final Part context;
+  final Part folding;
   final Part outline;
 
   /** A block may turn out to be empty. */
@@ -49,18 +50,20 @@ final class PartIndex {
   private final AtomicBoolean hasWorkers = new AtomicBoolean();
 
   PartIndex(RecordSource source, @Nullable PartIndex previous) {
-    this(source, previous, null);
+    this(source, previous, previous == null ? FoldingTable.PART : previous.folding, null);
   }
 
   /** Returns the index of {@code source}, whose blocks are known to be {@code blocks}. */
-  static PartIndex ofBlocks(RecordSource source, Map<BlockKey, Block> blocks) {
-    return new PartIndex(source, null, blocks);
+  static PartIndex ofBlocks(RecordSource source, Part folding, Map<BlockKey, Block> blocks) {
+    return new PartIndex(source, null, folding, blocks);
   }
 
   private PartIndex(
       RecordSource source,
       @Nullable PartIndex previous,
+      Part folding,
       @Nullable Map<BlockKey, Block> knownBlocks) {
+    this.folding = folding;
     view = new RecordView(source, previous == null ? null : previous.view);
     HouseholdZone zone = view.getState().getZone();
     context =

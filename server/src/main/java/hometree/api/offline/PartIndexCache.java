@@ -31,6 +31,9 @@ public final class PartIndexCache implements AutoCloseable {
   /** The rules for this many rows take longer than a further request. */
   private static final int MIN_BACKLOG_ROWS = 20_000;
 
+  /** With more new rows everything is derived again, for which no image or compaction waits. */
+  private static final double MIN_KNOWN_SHARE = 0.75;
+
   private static final class Slot {
     private final AtomicReference<@Nullable PartIndex> latest = new AtomicReference<>();
 
@@ -39,6 +42,8 @@ public final class PartIndexCache implements AutoCloseable {
         ReplicaSnapshot required,
         Supplier<@Nullable PartIndex> readStored,
         Supplier<TreeReader> openView) {
+      // A request that overlapped with a compaction may have left an index of the old table.
+      releaseReplacedTable(required);
       if (latest.get() == null) {
         latest.set(readStored.get());
       }
@@ -142,26 +147,35 @@ public final class PartIndexCache implements AutoCloseable {
       return index.view.getState();
     }
     StoredTree stored = node.getTree().findStoredTree();
-    return stored != null && StoredBlocks.hasBlocks(stored) ? stored.source().state() : null;
+    return stored != null && StoredBlocks.hasBlocks(stored.values())
+        ? stored.source().state()
+        : null;
   }
 
   /**
-   * An index can only be updated to a later snapshot, so the writer starts from the present one.
+   * Returns null unless there are blocks worth updating. An index can only be updated to a later
+   * snapshot, so the writer starts from the present one.
    */
-  private ValueWriter createValueWriter() {
+  private @Nullable ValueWriter createValueWriter() {
     Slot slot = slotsByFolderIds.computeIfAbsent(List.of(), _ -> new Slot());
     PartIndex latest = slot.latest.get();
+    TreeState known = latest != null || hasUnlimitedClient() ? findKnownState() : null;
+    if (known == null
+        || known.getRowCount() < node.getReplica().getSnapshot().getRowCount() * MIN_KNOWN_SHARE) {
+      return null;
+    }
     return (source, values, shouldStop) -> {
-      PartIndex known =
-          latest == null && listPairedGrants.get().stream().anyMatch(grant -> !grant.isScoped())
-              ? StoredBlocks.readIndex(node.getTree().findStoredTree())
-              : latest;
-      if (known != null) {
-        PartIndex index = new PartIndex(source, known);
-        slot.latest.compareAndSet(latest, index);
-        StoredBlocks.writeBlocks(index, values, shouldStop);
-      }
+      PartIndex index =
+          new PartIndex(
+              source,
+              latest != null ? latest : StoredBlocks.readIndex(node.getTree().findStoredTree()));
+      slot.latest.compareAndSet(latest, index);
+      StoredBlocks.writeBlocks(index, values, shouldStop);
     };
+  }
+
+  private boolean hasUnlimitedClient() {
+    return listPairedGrants.get().stream().anyMatch(grant -> !grant.isScoped());
   }
 
   private static boolean hasBacklog(@Nullable TreeState state, ReplicaSnapshot snapshot) {

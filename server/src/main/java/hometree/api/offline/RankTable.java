@@ -1,7 +1,9 @@
 package hometree.api.offline;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Translates sets of rows to the <i>ranks</i> that they have in one block. Immutable. */
@@ -9,23 +11,15 @@ final class RankTable {
   /** Must not be modified. */
   final RoaringBitmap blockRows;
 
-  private final int[] sortedRows;
-
-  /** The rank of each of {@link #sortedRows}. */
-  private final int[] ranks;
+  private final int[] rows;
+  private final Int2IntMap ranksByRow;
 
   /** {@code rows} is in the order of the ranks. */
   RankTable(int[] rows) {
-    long[] pairs = new long[rows.length];
-    Arrays.setAll(pairs, rank -> (long) rows[rank] << Integer.SIZE | rank);
-    Arrays.sort(pairs);
-    sortedRows = new int[rows.length];
-    ranks = new int[rows.length];
-    for (int index = 0; index < pairs.length; index++) {
-      sortedRows[index] = (int) (pairs[index] >>> Integer.SIZE);
-      ranks[index] = (int) pairs[index];
-    }
-    blockRows = RoaringBitmap.bitmapOf(sortedRows);
+    this.rows = rows;
+    ranksByRow = new Int2IntOpenHashMap(rows, IntStream.range(0, rows.length).toArray());
+    // The library sorts its argument.
+    blockRows = RoaringBitmap.bitmapOfUnordered(rows.clone());
   }
 
   /** Returns the elements of {@code rows} at the indexes {@code ranks}. */
@@ -40,14 +34,17 @@ final class RankTable {
 
   /** Returns the ranks of those of {@code members} that are in the block. */
   BitSet findRanks(RoaringBitmap members) {
-    int[] rows = RoaringBitmap.and(members, blockRows).toArray();
-    long[] words = new long[rows.length == 0 ? 0 : Math.ceilDiv(ranks.length, Long.SIZE)];
-    int index = 0;
-    for (int row : rows) {
-      if (sortedRows[index] != row) {
-        index = Arrays.binarySearch(sortedRows, index, sortedRows.length, row);
+    int[] memberRows = RoaringBitmap.and(members, blockRows).toArray();
+    long[] words = new long[memberRows.length == 0 ? 0 : Math.ceilDiv(rows.length, Long.SIZE)];
+    int rank = 0;
+    int previousRow = 0;
+    for (int row : memberRows) {
+      // Most rows are in the order of their ranks, without gaps.
+      rank += row - previousRow;
+      previousRow = row;
+      if (rank >= rows.length || rows[rank] != row) {
+        rank = ranksByRow.get(row);
       }
-      int rank = ranks[index++];
       words[rank / Long.SIZE] |= 1L << rank;
     }
     return BitSet.valueOf(words);

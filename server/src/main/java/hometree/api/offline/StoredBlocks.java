@@ -23,7 +23,7 @@ final class StoredBlocks {
 
   /** Derives and adds all blocks of {@code index}, which must be of the snapshot of the values. */
   static void writeBlocks(PartIndex index, SnapshotValues values, BooleanSupplier shouldStop) {
-    ByteWriter list = new ByteWriter();
+    ByteWriter list = new ByteWriter().writeString(index.folding.digest);
     for (LazyBlock lazyBlock : index.blocks.values()) {
       if (shouldStop.getAsBoolean()) {
         return;
@@ -41,8 +41,8 @@ final class StoredBlocks {
     values.putValue(LIST_KEY, list.toByteArray());
   }
 
-  static boolean hasBlocks(TreeIndex.StoredTree stored) {
-    return stored.values().getKeys().contains(LIST_KEY);
+  static boolean hasBlocks(SnapshotValues values) {
+    return values.getKeys().contains(LIST_KEY);
   }
 
   /** Returns the index of the stored snapshot, or null if its values have no blocks. */
@@ -53,7 +53,9 @@ final class StoredBlocks {
     }
     SnapshotValues values = stored.values();
     SortedMap<BlockKey, Block> blocks = new TreeMap<>();
-    for (ByteReader list = new ByteReader(bytes); list.hasRemaining(); ) {
+    ByteReader list = new ByteReader(bytes);
+    Part folding = new Part(list.readString(), () -> FoldingTable.PART.loadBytes());
+    while (list.hasRemaining()) {
       BlockKey key = new BlockKey(list.readLong(), list.readInt());
       String digest = list.readString();
       blocks.put(
@@ -64,6 +66,6 @@ final class StoredBlocks {
               BlockAnnotations.readFrom(list, values.getSnapshot()),
               new BlockRows(key, null)));
     }
-    return PartIndex.ofBlocks(stored.source(), blocks);
+    return PartIndex.ofBlocks(stored.source(), folding, blocks);
   }
 }

@@ -12,11 +12,14 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Volume;
 import hometree.replica.Replica;
+import hometree.store.DirectoryTrees;
 import hometree.tree.records.RecordView;
+import hometree.tree.service.Tree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +66,32 @@ class PartIndexCacheTest {
             device.node().getScheduler().getLoad().recordBulkWork();
             return areBlocksDerived(cache);
           });
+    }
+  }
+
+  @Test
+  void deletedDirectoryNeedsNoRuleEvaluatedAgain(@TempDir Path directory) throws IOException {
+    Path disk = directory.resolve("disk");
+    Files.createFile(Files.createDirectories(disk.resolve("old/nested")).resolve("a.jpg"));
+    Files.createFile(disk.resolve("b.jpg"));
+    Path others = Files.createDirectory(disk.resolve("others"));
+    for (int index = 0; index < 30; index++) {
+      Files.createFile(others.resolve("file" + index));
+    }
+    try (TestDevice device = TestDevice.createHousehold(directory.resolve("home"), "nas");
+        PartIndexCache cache = new PartIndexCache(device.node(), List::of)) {
+      device.addVolume(disk, "disk");
+      Tree tree = device.node().getTree();
+      tree.getEditor().putFolder("/Photos", "kind:photo", List.of());
+      AtomicLong evaluatedRowCount =
+          cache.loadIndex(Grant.UNLIMITED).view.getState().table.evaluatedRowCount;
+      long initialCount = evaluatedRowCount.get();
+
+      DirectoryTrees.deleteRecursively(disk.resolve("old"));
+      waitUntil("old is deleted", () -> tree.getView().find("/Devices/nas/disk/old") == null);
+
+      assertThat(cache.loadIndex(Grant.UNLIMITED).view.getDifference()).isNotNull();
+      assertThat(evaluatedRowCount).hasValue(initialCount);
     }
   }
 

@@ -7,6 +7,7 @@ import hometree.index.IndexImage;
 import hometree.index.OffHeapPageAllocator;
 import hometree.index.ReplicaSnapshot;
 import hometree.tree.RandomTree;
+import hometree.tree.service.ValueWriter;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -50,7 +51,12 @@ class StoredValuesPropertyTest {
     FileImageStore store = createStore(directory);
     RandomTree tree = createTree(seed, store);
     for (int step = 0; step < 16; step++) {
-      ReplicaSnapshot snapshot = storeValues(tree, random.nextInt(4) == 0 ? random.nextInt(9) : 99);
+      ReplicaSnapshot snapshot =
+          storeValues(
+              tree,
+              random.nextInt(5),
+              random.nextInt(4) > 0,
+              random.nextInt(4) == 0 ? random.nextInt(9) : 99);
       boolean isRestart = random.nextBoolean();
       if (isRestart) {
         IndexImage.writeImage(store, snapshot, () -> false);
@@ -79,7 +85,7 @@ class StoredValuesPropertyTest {
     RandomTree tree = createTree(seed, store);
     tree.applyRandomChanges(50);
     Map<String, String> expected = describeParts(loadIndex(tree));
-    ReplicaSnapshot snapshot = storeValues(tree, Integer.MAX_VALUE);
+    ReplicaSnapshot snapshot = storeValues(tree, 0, true, Integer.MAX_VALUE);
     if (seed % 2 == 0) {
       IndexImage.writeImage(store, snapshot, () -> false);
       tree.restart(store);
@@ -117,14 +123,16 @@ class StoredValuesPropertyTest {
   }
 
   /** Stops after {@code maxStepCount} rules and blocks, as a device that is closing may. */
-  private ReplicaSnapshot storeValues(RandomTree tree, int maxStepCount) {
+  private ReplicaSnapshot storeValues(
+      RandomTree tree, int changeCount, boolean hasWriter, int maxStepCount) {
     PartIndex previous = loadIndex(tree);
+    ValueWriter writer =
+        (source, values, shouldStop) ->
+            StoredBlocks.writeBlocks(new PartIndex(source, previous), values, shouldStop);
+    tree.applyRandomChanges(changeCount);
     int[] stepCount = {0};
     return tree.getIndex()
-        .storeValues(
-            (source, values, shouldStop) ->
-                StoredBlocks.writeBlocks(new PartIndex(source, previous), values, shouldStop),
-            () -> ++stepCount[0] > maxStepCount);
+        .storeValues(hasWriter ? writer : null, () -> ++stepCount[0] > maxStepCount);
   }
 
   private static Map<String, String> describeParts(PartIndex index) {
