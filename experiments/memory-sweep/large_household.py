@@ -107,7 +107,7 @@ def fill_household(root: Path, nas: Device, laptop: Device, file_count: int) -> 
 
 
 @contextlib.contextmanager
-def start_large_household(root: Path, file_count: int):
+def start_large_household(root: Path, file_count: int, java_options: str):
     """Yields the NAS and the small device, which has the last two of this process's processors."""
     processors = sorted(os.sched_getaffinity(0))
     runtime = Path(Path("target/runtime/current").read_text().splitlines()[0])
@@ -116,6 +116,7 @@ def start_large_household(root: Path, file_count: int):
         (cgroup.path / "memory.limit_in_bytes").write_text(str(MEMORY_LIMIT_BYTES))
         nas, laptop = Device(root, "nas", "1500m"), Device(root, "laptop", "512m")
         small = SmallDevice(root, cgroup, processors[-2:])
+        small.environment["HOMETREE_JAVA_OPTS"] += f" {java_options}"
         for device in (nas, laptop):
             device.environment["HOMETREE_CLASSPATH"] = (runtime / "harness.classpath").read_text().strip()
         for device in (nas, laptop, small):

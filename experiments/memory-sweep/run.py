@@ -139,7 +139,7 @@ class Sweep:
 
 def run_sweep(root: Path, arguments: argparse.Namespace) -> bool:
     timeout_s = arguments.timeout
-    with start_large_household(root, arguments.files) as (nas, small):
+    with start_large_household(root, arguments.files, arguments.java_options) as (nas, small):
         sweep = Sweep(small, arguments.only)
         print(f"| Operation | Alone | {CONCURRENCY} at once | The device's peak anonymous MB |\n|---|---|---|---|")
         for method, target, body in list_requests(small):
@@ -181,6 +181,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--files", type=int, default=3_000_000)
     parser.add_argument("--only", default="", help="a regular expression for the names of the operations")
+    parser.add_argument("--java-options", default="", help="for the small device; -Xms256m shows its worst case")
     parser.add_argument("--timeout", type=float, default=40, help="seconds until a client leaves; 3 times for commands")
     with tempfile.TemporaryDirectory() as directory:
         sys.exit(run_sweep(Path(directory), parser.parse_args()))

@@ -47,6 +47,12 @@ public final class FileImageStore implements ImageStore {
 
   private static final int COPY_BYTES = 256 << 10;
 
+  /** The rows of a backlog of about 400,000 changes, which is so applied without file operations. */
+  private static final long UNSEALED_BYTES = 32 << 20;
+
+  /** What a full heap of 256 MB leaves of 512 MB: see {@code journal/bounded-memory.md}. */
+  private static final long SMALL_UNSEALED_BYTES = 8 << 20;
+
   private final Path directory;
   private final Path manifestFile;
   private final OffHeapPageAllocator allocator;
@@ -64,7 +70,7 @@ public final class FileImageStore implements ImageStore {
   public FileImageStore(
       Path directory, OffHeapPageAllocator allocator, PageMemory memory, Executor sealExecutor) {
     this.memory = memory;
-    sealQueue = new SealQueue(this::sealPage, sealExecutor);
+    sealQueue = new SealQueue(allocator.hasSmallPages() ? SMALL_UNSEALED_BYTES : UNSEALED_BYTES, this::sealPage, sealExecutor);
     this.directory = directory;
     this.manifestFile = directory.resolve(MANIFEST_NAME);
     this.allocator = allocator;

@@ -15,27 +15,25 @@ import org.jspecify.annotations.Nullable;
 final class SealQueue {
   private record Entry(WeakReference<Page> page, int byteCount) {}
 
-  /**
-   * The rows of a backlog of about 400,000 changes, which is so applied without file operations.
-   */
-  static final long MAX_QUEUED_BYTES = 32 << 20;
-
+  private final long maxQueuedBytes;
   private final Consumer<Page> sealer;
   private final Executor executor;
   private final Set<Page> fullPages = Collections.newSetFromMap(new WeakHashMap<>());
   private final Queue<Entry> entries = new ArrayDeque<>();
   private long queuedBytes;
 
-  SealQueue(Consumer<Page> sealer, Executor executor) {
+  /** Up to twice {@code maxQueuedBytes} wait while {@code executor} is behind. */
+SealQueue(long maxQueuedBytes, Consumer<Page> sealer, Executor executor) {
+this.maxQueuedBytes = maxQueuedBytes;
     this.sealer = sealer;
     this.executor = executor;
   }
 
   /** Queues the full {@code page}. The caller seals pages itself if the executor falls behind. */
   void addPage(Page page) {
-    if (enqueuePage(page) > MAX_QUEUED_BYTES) {
-      executor.execute(() -> sealPagesBeyond(MAX_QUEUED_BYTES));
-      sealPagesBeyond(2 * MAX_QUEUED_BYTES);
+    if (enqueuePage(page) > maxQueuedBytes) {
+      executor.execute(() -> sealPagesBeyond(maxQueuedBytes));
+      sealPagesBeyond(2 * maxQueuedBytes);
     }
   }
 

@@ -47,6 +47,14 @@ class SealedPagesTest {
   }
 
   @Test
+  void aSmallDeviceKeepsAtMost16MibUnsealed() throws IOException {
+    fillPages(new FileImageStore(directory.resolve("index"), new OffHeapPageAllocator(directory, 32 << 20),
+        Platform.detectPlatform().getPageMemory(), _ -> {}));
+
+    assertThat(countMappedFiles()).isEqualTo(PAGE_COUNT - 16);
+  }
+
+  @Test
   void pagesStayReadableIfNoFileCanBeWritten() throws IOException {
     Files.createFile(directory.resolve("index"));
     FileImageStore store = createStore(Runnable::run);

@@ -2,6 +2,8 @@ package hometree.tree.usage;
 
 import static hometree.index.RecordTable.NONE;
 
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
 import hometree.index.IntColumn;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
@@ -35,7 +37,8 @@ public final class StorageRows {
   private final IntColumn storageRowsByLink;
 
   private final RoaringBitmap linkedRows = new RoaringBitmap();
-  private int loadedRowCount = -1;
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+private int loadedRowCount = -1;
 
   /** The storage of the files of one snapshot. */
   public final class Mapping {
@@ -64,7 +67,7 @@ public final class StorageRows {
     storageRowsByLink = table.createIntColumn();
   }
 
-  /** Runs {@code reader}, which must not keep the mapping. Readers of links run one at a time. */
+  /** Runs {@code reader}, which must not keep the mapping. It waits for those of other snapshots. */
   public <T> T readMapping(
       ReplicaSnapshot snapshot,
       CopyGroups groups,
@@ -73,13 +76,25 @@ public final class StorageRows {
     if (groupRecords.isEmpty()) {
       return reader.apply(new StorageRows(table).new Mapping(groups));
     }
-    synchronized (this) {
-      if (loadedRowCount != snapshot.getRowCount()) {
-        loadedRowCount = -1;
-        loadLinks(snapshot, groups, groupRecords);
-        loadedRowCount = snapshot.getRowCount();
+    lock.readLock().lock();
+    if (loadedRowCount != snapshot.getRowCount()) {
+      lock.readLock().unlock();
+      lock.writeLock().lock();
+      try {
+        if (loadedRowCount != snapshot.getRowCount()) {
+          loadedRowCount = -1;
+          loadLinks(snapshot, groups, groupRecords);
+          loadedRowCount = snapshot.getRowCount();
+        }
+        lock.readLock().lock();
+      } finally {
+        lock.writeLock().unlock();
       }
+    }
+    try {
       return reader.apply(new Mapping(groups));
+    } finally {
+      lock.readLock().unlock();
     }
   }
 
