@@ -35,11 +35,11 @@ class SmallDevice(Device):
             (self.cgroup.path.parent / "cgroup.procs").write_text(str(os.getpid()))
 
 
-def write_synthetic_volume(directory: Path, file_count: int, churn_rounds: list[int]) -> Path:
+def write_synthetic_volume(directory: Path, file_count: int) -> Path:
     """Its files cannot be read, so none of them is ever compared."""
     directory.mkdir(exist_ok=True)
     spec = {"seed": file_count, "file_count": file_count, "now_seconds": 1_790_000_000, "camera_only": False}
-    descriptor = {"spec": {**spec, "churn_rounds": churn_rounds}, "entries_per_second": 0}
+    descriptor = {"spec": {**spec, "churn_rounds": []}, "entries_per_second": 0}
     (directory / "unreadable").touch()
     (directory / "synthetic-volume.json").write_text(json.dumps(descriptor))
     return directory
@@ -71,9 +71,9 @@ def wait_for_records(target: Device, source: Device) -> None:
         raise RuntimeError(f"{target.name} did not receive the {source_count} files of {source.name}")
 
 
-def set_notes(device: Device, ids: list[str]) -> None:
+def set_notes(device: Device, ids: list[str], note: str) -> None:
     for start in range(0, len(ids), MAX_REQUEST_ITEMS):
-        edits = [{"id": each, "set": {"note": device.name}} for each in ids[start:start + MAX_REQUEST_ITEMS]]
+        edits = [{"id": each, "set": {"note": note}} for each in ids[start:start + MAX_REQUEST_ITEMS]]
         device.call_api("POST", "edits", {"edits": edits})
 
 
@@ -82,23 +82,29 @@ def list_file_ids(device: Device, path: str) -> list[str]:
     return [entry["id"] for entry in list_entries(device, "search", rule=rule)]
 
 
+def replace_records(device: Device, change_count: int) -> None:
+    ids = list_file_ids(device, FLAT_PATH)
+    for index in range(change_count // len(ids) + 1):
+        set_notes(device, ids, f"draft {index}")
+
+
 def fill_household(root: Path, nas: Device, laptop: Device, file_count: int) -> None:
     """Of `file_count` files, 1/6 are lost, 1/15 hard links, 1/30 missing with a tag, and 1/60 have a conflict."""
     for name, divisor in (("gone", 30), ("disputed", 60)):
-        add_volume(nas, write_synthetic_volume(root / name, file_count // divisor, []))
+        add_volume(nas, write_synthetic_volume(root / name, file_count // divisor))
     add_tags(nas, list_file_ids(nas, "/Devices/nas/gone"), ["keep"])
     nas.call_api("DELETE", "volumes", volume="gone")
     wait_for_convergence(nas, laptop)
     ids = list_file_ids(nas, "/Devices/nas/disputed")
     laptop.call_api("POST", "sync/pause")
-    set_notes(nas, ids)
-    set_notes(laptop, ids)
+    set_notes(nas, ids, "first")
+    set_notes(laptop, ids, "second")
     laptop.call_api("POST", "sync/resume")
-    add_volume(laptop, write_synthetic_volume(root / "home", file_count // 6, []))
+    add_volume(laptop, write_synthetic_volume(root / "home", file_count // 6))
     wait_for_convergence(nas, laptop)
     laptop.kill_process()
     nas.run_cli("device", "retire", "laptop")
-    add_volume(nas, write_synthetic_volume(root / "media", file_count * 3 // 4, []))
+    add_volume(nas, write_synthetic_volume(root / "media", file_count * 3 // 4))
     add_volume(nas, write_real_volume(root / "real", file_count // 30))
     nas.call_api("PUT", "folders", {"rule": "kind:photo"}, path="/Photos")
     nas.call_api("PUT", "folders", {"rule": "kind:photo", "group_by": ["day"]}, path="/Days")

@@ -27,12 +27,12 @@ from typing import Callable
 sys.path += [str(Path(__file__).parents[2] / directory) for directory in ("cases/support", "experiments/full-size")]
 
 from client_support import mount_tree  # noqa: E402
+from household import wait_for_convergence  # noqa: E402
 from large_household import (  # noqa: E402
     FLAT_PATH,
     SmallDevice,
+    replace_records,
     start_large_household,
-    wait_for_records,
-    write_synthetic_volume,
 )
 from limits_support import read_cpu_seconds  # noqa: E402
 from operations import list_commands, list_requests  # noqa: E402
@@ -159,10 +159,9 @@ def run_sweep(root: Path, arguments: argparse.Namespace) -> bool:
                 sweep.print_row(f"mount: ls {path}", lambda: count_entries(mount_point / path[1:], timeout_s))
 
         def receive_backlog() -> str:
-            """Heals a partition, behind which a third of the files have changed, while clients list."""
+            """Heals a partition, with enough changes for a compaction, while a client lists."""
             small.call_api("POST", "sync/pause")
-            write_synthetic_volume(root / "media", arguments.files * 3 // 4, [arguments.files // 3])
-            nas.call_api("POST", "volumes/rescan", timeout_s=1800)
+            replace_records(nas, arguments.files // 2)
             small.call_api("POST", "sync/resume")
             deadline = time.monotonic() + 2 * timeout_s
             while time.monotonic() < deadline and small.process.poll() is None:
@@ -170,7 +169,7 @@ def run_sweep(root: Path, arguments: argparse.Namespace) -> bool:
                     send_request(small, "GET", f"/v1/list?path=/Photos&sort={sort}", None, timeout_s)
                 time.sleep(0.1)
             if small.process.poll() is None:
-                wait_for_records(small, nas)
+                wait_for_convergence(small, nas)
             return "received"
 
         sweep.print_row("backlog", receive_backlog, is_concurrent=False)
