@@ -47,7 +47,9 @@ public final class FileImageStore implements ImageStore {
 
   private static final int COPY_BYTES = 256 << 10;
 
-  /** The rows of a backlog of about 400,000 changes, which is so applied without file operations. */
+  /**
+   * The rows of a backlog of about 400,000 changes, which is so applied without file operations.
+   */
   private static final long UNSEALED_BYTES = 32 << 20;
 
   /** What a full heap of 256 MB leaves of 512 MB: see {@code journal/bounded-memory.md}. */
@@ -70,7 +72,11 @@ public final class FileImageStore implements ImageStore {
   public FileImageStore(
       Path directory, OffHeapPageAllocator allocator, PageMemory memory, Executor sealExecutor) {
     this.memory = memory;
-    sealQueue = new SealQueue(allocator.hasSmallPages() ? SMALL_UNSEALED_BYTES : UNSEALED_BYTES, this::sealPage, sealExecutor);
+    sealQueue =
+        new SealQueue(
+            allocator.hasSmallPages() ? SMALL_UNSEALED_BYTES : UNSEALED_BYTES,
+            this::sealPage,
+            sealExecutor);
     this.directory = directory;
     this.manifestFile = directory.resolve(MANIFEST_NAME);
     this.allocator = allocator;

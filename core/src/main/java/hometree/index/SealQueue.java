@@ -23,8 +23,8 @@ final class SealQueue {
   private long queuedBytes;
 
   /** Up to twice {@code maxQueuedBytes} wait while {@code executor} is behind. */
-SealQueue(long maxQueuedBytes, Consumer<Page> sealer, Executor executor) {
-this.maxQueuedBytes = maxQueuedBytes;
+  SealQueue(long maxQueuedBytes, Consumer<Page> sealer, Executor executor) {
+    this.maxQueuedBytes = maxQueuedBytes;
     this.sealer = sealer;
     this.executor = executor;
   }

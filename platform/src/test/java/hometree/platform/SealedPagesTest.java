@@ -48,8 +48,12 @@ class SealedPagesTest {
 
   @Test
   void aSmallDeviceKeepsAtMost16MibUnsealed() throws IOException {
-    fillPages(new FileImageStore(directory.resolve("index"), new OffHeapPageAllocator(directory, 32 << 20),
-        Platform.detectPlatform().getPageMemory(), _ -> {}));
+    fillPages(
+        new FileImageStore(
+            directory.resolve("index"),
+            new OffHeapPageAllocator(directory, 32 << 20),
+            Platform.detectPlatform().getPageMemory(),
+            _ -> {}));
 
     assertThat(countMappedFiles()).isEqualTo(PAGE_COUNT - 16);
   }

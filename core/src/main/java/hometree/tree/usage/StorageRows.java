@@ -2,8 +2,6 @@ package hometree.tree.usage;
 
 import static hometree.index.RecordTable.NONE;
 
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReadWriteLock;
 import hometree.index.IntColumn;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
@@ -16,6 +14,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -38,7 +38,7 @@ public final class StorageRows {
 
   private final RoaringBitmap linkedRows = new RoaringBitmap();
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
-private int loadedRowCount = -1;
+  private int loadedRowCount = -1;
 
   /** The storage of the files of one snapshot. */
   public final class Mapping {
@@ -67,7 +67,9 @@ private int loadedRowCount = -1;
     storageRowsByLink = table.createIntColumn();
   }
 
-  /** Runs {@code reader}, which must not keep the mapping. It waits for those of other snapshots. */
+  /**
+   * Runs {@code reader}, which must not keep the mapping. It waits for those of other snapshots.
+   */
   public <T> T readMapping(
       ReplicaSnapshot snapshot,
       CopyGroups groups,
@@ -76,6 +78,17 @@ private int loadedRowCount = -1;
     if (groupRecords.isEmpty()) {
       return reader.apply(new StorageRows(table).new Mapping(groups));
     }
+    acquireReadLock(snapshot, groups, groupRecords);
+    try {
+      return reader.apply(new Mapping(groups));
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  /** Returns with the read lock, once the columns describe {@code snapshot}. */
+  private void acquireReadLock(
+      ReplicaSnapshot snapshot, CopyGroups groups, RoaringBitmap groupRecords) {
     lock.readLock().lock();
     if (loadedRowCount != snapshot.getRowCount()) {
       lock.readLock().unlock();
@@ -90,11 +103,6 @@ private int loadedRowCount = -1;
       } finally {
         lock.writeLock().unlock();
       }
-    }
-    try {
-      return reader.apply(new Mapping(groups));
-    } finally {
-      lock.readLock().unlock();
     }
   }
 
