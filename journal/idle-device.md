@@ -98,4 +98,4 @@ The rest is the timer (0.06 to 0.075% for 3.6 wake-ups a second), the polls (0.0
 The roofline is the 1.25 wake-ups a second that detect a suspend, about 0.025% at this cost per wake-up.
 
 An idle device with 3 million files was not measured. At a load of 200, `bench t11 --devices 3` found 17 and 23% of a core and 37 to 51 MB an hour after its two minutes of settling; `54846531` had 0.52%.
-The devices were probably still comparing copies, which the release does less of. That was not verified.
+The devices were probably still comparing copies, which the release does less of. [Later measurements](background-work.md#an-idle-device) have real files.

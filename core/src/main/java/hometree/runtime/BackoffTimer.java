@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the timeouts of a component. Its interval grows with the time since the component's last
- * activity, so a timeout that started then is noticed at most a quarter late. Load on the device
- * counts as activity. Thread-safe.
+ * activity, so a timeout that started then is noticed at most a quarter late. A read or a commit on
+ * the device counts as activity. Thread-safe.
  */
 public final class BackoffTimer implements AutoCloseable {
   private static final int IDLE_TIME_DIVISOR = 4;
@@ -50,7 +50,7 @@ public final class BackoffTimer implements AutoCloseable {
   private void restartTimer() {
     close();
     long nowNanos = scheduler.getMonotonicNanos();
-    if (scheduler.getLoad().isBusy()) {
+    if (scheduler.getLoad().hasRecentActivity()) {
       activityNanos = nowNanos;
     }
     long intervalNanos =

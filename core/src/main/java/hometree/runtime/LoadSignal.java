@@ -61,6 +61,7 @@ public final class LoadSignal {
 
   private final LongSupplier monotonicNanos;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private volatile long quietStartNanos = Long.MIN_VALUE;
   private volatile long bulkWorkNanos = Long.MIN_VALUE;
   private volatile long backlogNanos = Long.MIN_VALUE;
   private volatile long backlogStartNanos = Long.MIN_VALUE;
@@ -153,10 +154,15 @@ public final class LoadSignal {
   /** Records a read or a commit, which shortens the poll interval but is no load. */
   public void recordActivity() {
     long nowNanos = monotonicNanos.getAsLong();
-    if (nowNanos - activityNanos >= QUIET_PERIOD.toNanos()) {
+    if (!hasRecentActivity()) {
       listeners.forEach(Runnable::run);
     }
     activityNanos = nowNanos;
+    quietStartNanos = nowNanos + QUIET_PERIOD.toNanos();
+  }
+
+  boolean hasRecentActivity() {
+    return monotonicNanos.getAsLong() < quietStartNanos;
   }
 
   /** Calls {@code listener} at the first activity after a {@link #QUIET_PERIOD} without any. */

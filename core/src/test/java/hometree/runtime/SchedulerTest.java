@@ -178,6 +178,19 @@ class SchedulerTest {
   }
 
   @Test
+  void backoffTimerStaysFastWhileClientsRead() {
+    try (BackoffTimer timer =
+        new BackoffTimer(scheduler, Duration.ofMillis(100), () -> startMillis.add(nowMillis))) {
+      timer.start();
+      while (nowMillis < 20_000) {
+        scheduler.getLoad().recordActivity();
+        runUntil(nowMillis + 1000);
+      }
+      assertThat(startMillis).hasSize(199);
+    }
+  }
+
+  @Test
   void pollsSlowDownUntilTheNextCommit() {
     try (Job job =
         scheduler.createJob("job", WorkClass.BLOCKING, () -> startMillis.add(nowMillis))) {
