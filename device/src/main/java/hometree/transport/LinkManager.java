@@ -1,6 +1,7 @@
 package hometree.transport;
 
 import hometree.model.DeviceId;
+import hometree.runtime.SilenceClock;
 import hometree.runtime.TaskGroup;
 import hometree.sync.peer.FailureDetector;
 import hometree.transport.address.Address;
@@ -268,6 +269,7 @@ final class LinkManager implements RouteService.Links {
     return new Redialer(
         peer::hasDirectLink,
         threads,
+        SilenceClock.SYSTEM,
         () -> directory.getAddresses(device),
         this::computeMinRedialDelay,
         (targets, connectListener) -> dialLink(peer, targets, connectListener),

@@ -1,5 +1,6 @@
 package hometree.transport;
 
+import hometree.runtime.SilenceClock;
 import hometree.runtime.TaskGroup;
 import hometree.runtime.TaskRunner;
 import hometree.transport.address.Address;
@@ -45,19 +46,21 @@ final class Redialer {
 
     /**
      * Returns whether this attempt makes {@code next} redundant. A SYN that was sent before an
-     * event may have been lost, and TCP repeats it only after a second.
+     * event may have been lost, and TCP repeats it only after a second. A stalled process may not
+     * have sent it yet.
      */
-    boolean covers(Attempt next) {
+    boolean covers(Attempt next, SilenceClock clock) {
       return addresses.containsAll(next.addresses)
           && (next.trigger == Trigger.TIMER
               || hasConnected
               || (trigger != Trigger.TIMER
-                  && next.startNanos - startNanos < Dialer.ATTEMPT_DELAY.toNanos()));
+                  && clock.measureNanos(startNanos, next.startNanos) < Dialer.ATTEMPT_DELAY.toNanos()));
     }
   }
 
   private final BooleanSupplier hasDirectLink;
   private final TaskGroup threads;
+  private final SilenceClock clock;
   private final Supplier<List<Address>> addressSupplier;
   private final Supplier<Duration> minDelaySupplier;
   private final Dial dial;
@@ -75,6 +78,7 @@ final class Redialer {
   Redialer(
       BooleanSupplier hasDirectLink,
       TaskGroup threads,
+      SilenceClock clock,
       Supplier<List<Address>> addressSupplier,
       Supplier<Duration> minDelaySupplier,
       Dial dial,
@@ -84,6 +88,7 @@ final class Redialer {
     this.minDelaySupplier = minDelaySupplier;
     this.hasDirectLink = hasDirectLink;
     this.threads = threads;
+    this.clock = clock;
     this.addressSupplier = addressSupplier;
     this.dial = dial;
   }
@@ -130,7 +135,7 @@ final class Redialer {
     Attempt attempt = new Attempt(addresses, trigger, threads.getMonotonicNanos());
     if (!enabled
         || hasDirectLink.getAsBoolean()
-        || runningAttempts.stream().anyMatch(running -> running.covers(attempt))) {
+        || runningAttempts.stream().anyMatch(running -> running.covers(attempt, clock))) {
       return false;
     }
     runningAttempts.add(attempt);

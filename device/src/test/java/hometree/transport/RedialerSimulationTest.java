@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.runtime.ManualTaskRunner;
 import hometree.runtime.Scheduler;
+import hometree.runtime.SilenceClock;
 import hometree.runtime.TaskGroup;
 import hometree.transport.address.Address;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -24,6 +26,7 @@ class RedialerSimulationTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long nowNanos;
   private final ManualTaskRunner runner = new ManualTaskRunner(() -> nowNanos, tasks::add);
+  private final SilenceClock clock = new SilenceClock(runner);
   private boolean isReachable;
   private boolean isLinked;
   private int attemptCount;
@@ -68,11 +71,25 @@ class RedialerSimulationTest {
     assertThat(isLinked).isTrue();
   }
 
+  @Test
+  void eventsDuringAStallDoNotEachAddAnAttempt() {
+    clock.start();
+    Redialer redialer = startRedialer(new Random(0));
+    for (int eventCount = 0; eventCount < 10; eventCount++) {
+      nowNanos += Duration.ofSeconds(2).toNanos();
+      redialer.dialNow();
+    }
+    List.copyOf(tasks).forEach(Runnable::run);
+    // The clock counts the 0.1 s after each of its first two heartbeats as running time.
+    assertThat(attemptCount).isEqualTo(2);
+  }
+
   private Redialer startRedialer(Random random) {
     Redialer redialer =
         new Redialer(
             () -> isLinked,
             new TaskGroup(new Scheduler(runner, 1), "redialing", tasks::add),
+            clock,
             () -> List.of(ADDRESS),
             () -> Duration.ZERO,
             (_, _) -> {

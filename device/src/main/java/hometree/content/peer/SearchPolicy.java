@@ -170,7 +170,9 @@ final class SearchPolicy {
       return;
     }
     boolean isHedge = hasPendingAttempt(owner);
-    if (getAge(ownerAttemptTime).compareTo(getOwnerAttemptInterval(isHedge)) < 0
+    Duration age = getAge(ownerAttemptTime);
+    // A stalled process has delayed its pending attempt itself.
+    if ((isHedge ? peers.subtractStalls(age) : age).compareTo(getOwnerAttemptInterval(isHedge)) < 0
         || hasOwnersReceipt()) {
       return;
     }

@@ -54,6 +54,7 @@ public final class Router {
   private Topology topology;
   private volatile Set<DeviceId> reachableDevices = Set.of();
   private boolean isUpdateScheduled;
+  private boolean isTopologyOutdated;
   private long nextUpdateNanos;
 
   /** {@code clock} supplies the time and the timers. */
@@ -131,7 +132,11 @@ public final class Router {
   public synchronized void handleAdvertisement(DeviceId neighbor, Advertisement advertisement) {
     if (links.containsKey(neighbor)) {
       receivedAdvertisements.put(neighbor, advertisement);
-      updateTopology();
+      if (isUpdateScheduled && !addsDevice(advertisement)) {
+        isTopologyOutdated = true; // When a household returns, all neighbors advertise at once.
+      } else {
+        updateTopology();
+      }
     }
   }
 
@@ -231,7 +236,13 @@ public final class Router {
     return health.computeIfAbsent(device, _ -> new RouteHealth());
   }
 
+  private boolean addsDevice(Advertisement advertisement) {
+    return !advertisement.links().values().stream()
+        .allMatch(neighbors -> topology.getComponent().containsAll(neighbors.keySet()));
+  }
+
   private void updateTopology() {
+    isTopologyOutdated = false;
     Map<DeviceId, Boolean> localLinks = new HashMap<>();
     links.forEach((neighbor, route) -> localLinks.put(neighbor, route instanceof Route.Relayed));
     Set<DeviceId> previousComponent = topology.getComponent();
@@ -259,7 +270,11 @@ public final class Router {
   }
 
   private synchronized void sendUpdates() {
+    if (isTopologyOutdated) {
+      updateTopology();
+    }
     isUpdateScheduled = false;
+    nextUpdateNanos = clock.getMonotonicNanos() + UPDATE_INTERVAL_NANOS;
     for (DeviceId neighbor : links.keySet()) {
       sendAdvertisement(neighbor);
       if (topology.isRedundant(neighbor)) {
