@@ -54,7 +54,8 @@ final class Redialer {
           && (next.trigger == Trigger.TIMER
               || hasConnected
               || (trigger != Trigger.TIMER
-                  && clock.measureNanos(startNanos, next.startNanos) < Dialer.ATTEMPT_DELAY.toNanos()));
+                  && clock.measureNanos(startNanos, next.startNanos)
+                      < Dialer.ATTEMPT_DELAY.toNanos()));
     }
   }
 

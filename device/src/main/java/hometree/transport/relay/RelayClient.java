@@ -6,6 +6,7 @@ import hometree.transport.address.RelayUrl;
 import hometree.transport.channel.SocketRegistry;
 import hometree.transport.dial.Dialer;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -18,10 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps this device registered with one relay, for as long as that forwards. Thread-safe. */
 final class RelayClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RelayClient.class);
-  private static final long MIN_RETRY_MILLIS = 500;
-
-  /** With jitter, it spreads the devices of a restarted relay over half of this time. */
-  private static final long MAX_RETRY_MILLIS = 20_000;
 
   /** Three processes with one key replace each other's registration, and must back off. */
   private static final Duration MIN_AGE_FOR_PROMPT_RETRY = Duration.ofSeconds(2);
@@ -55,6 +52,9 @@ final class RelayClient implements AutoCloseable {
   private volatile long registeredNanos;
   private long nextTestNanos;
   private boolean isTesting;
+
+  /** How the last attempt ended. For the thread that registers. */
+  private boolean hasTimedOut;
 
   /** Starts at once. {@code listener} also gets a change of presence for each change of state. */
   RelayClient(
@@ -128,22 +128,24 @@ final class RelayClient implements AutoCloseable {
 
   private void runRegistrations() {
     try {
-      long delayMillis = MIN_RETRY_MILLIS;
+      RelayBackoff backoff = new RelayBackoff(threads.getMonotonicNanos());
       while (sockets.isEnabled()) {
         long startNanos = threads.getMonotonicNanos();
         wakeUps.drainPermits();
         if (runRegistration()
             && threads.getMonotonicNanos() - startNanos > MIN_AGE_FOR_PROMPT_RETRY.toNanos()) {
-          delayMillis = MIN_RETRY_MILLIS / 2;
+          backoff.recordSuccess(threads.getMonotonicNanos());
           continue; // Reads are waiting, and a relay that is down fails the next attempt quickly.
         }
-        delayMillis = Math.min(2 * delayMillis, MAX_RETRY_MILLIS);
+        long delayMillis =
+            backoff.computeDelayMillis(
+                threads.getMonotonicNanos(), hasTimedOut && listener.expectsCall());
         // An attempt that has waited in a busy relay's queue has had its delay.
         long jitteredMillis =
             ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis)
                 - TimeUnit.NANOSECONDS.toMillis(threads.getMonotonicNanos() - startNanos);
         if (!sockets.isEnabled() || wakeUps.tryAcquire(jitteredMillis, TimeUnit.MILLISECONDS)) {
-          delayMillis = MIN_RETRY_MILLIS;
+          backoff.recordEvent(threads.getMonotonicNanos());
         }
       }
     } catch (InterruptedException e) {
@@ -169,6 +171,7 @@ final class RelayClient implements AutoCloseable {
         next.handleNextMessage();
       }
     } catch (IOException e) {
+      hasTimedOut = e instanceof SocketTimeoutException;
       error = attempt.finish(Objects.requireNonNullElse(e.getMessage(), "closed by the relay"));
     }
     if (!error.equals(lastError) && sockets.isEnabled()) {

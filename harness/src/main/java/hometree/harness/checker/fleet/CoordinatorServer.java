@@ -110,7 +110,9 @@ final class CoordinatorServer {
         Thread.startVirtualThread(() -> serveRequest(socket));
       }
     } catch (IOException e) {
-      System.err.println("no longer listening: " + e.getMessage());
+      if (!listener.isClosed()) {
+        System.err.println("no longer listening: " + e.getMessage());
+      }
     }
   }
 
