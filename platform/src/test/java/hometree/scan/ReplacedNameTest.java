@@ -99,6 +99,21 @@ class ReplacedNameTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/trip/photo");
   }
 
+  /** As after a start in which the link's volume loads its baselines last. */
+  @Test
+  void saveKeepsItsTagIfTheVolumeOfItsHardLinkAppearsLater() throws Exception {
+    addVolumes(laptop, "backup");
+    runAndScan("ln a/trip/photo backup/link");
+    laptop.volumes.removeVolume("backup");
+    runAndScan("cd a/trip; echo saved > photo.tmp; mv photo.tmp photo");
+    laptop.volumes.restoreVolume("backup");
+    scanAndHash(laptop);
+    Thread.sleep(600);
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/trip/photo");
+  }
+
   @Test
   void renameInARemovedVolumeKeepsTheId() throws Exception {
     Id id = getId(laptop, "a/trip/second");

@@ -71,11 +71,7 @@ public final class AssumedSaves {
         streamLiveEntries(context, baseline.identity())
             .filter(id ->
                 context.findPath(id) != null
-                    || readHistory(context, id).getCreationMillis() < moveStartMillis
-                    || ObservedLinks.isObservedLink(
-                        context.replica().getStore(),
-                        replaced.key().subject(),
-                        readHistory(context, id)))
+                    || readHistory(context, id).getCreationMillis() < moveStartMillis)
             .toList();
     saves.add(
         new Save(
@@ -120,7 +116,13 @@ public final class AssumedSaves {
 
   private static @Nullable Id findMoveTarget(ScanContext context, Save save) {
     List<Id> entries = streamLiveEntries(context, save.baseline().identity()).toList();
-    if (entries.size() != 1 || save.links().contains(entries.getFirst())) {
+    // Not part of save.links: after a start, another volume's entries can appear later.
+    if (entries.size() != 1
+        || save.links().contains(entries.getFirst())
+        || ObservedLinks.isObservedLink(
+            context.replica().getStore(),
+            save.replaced().key().subject(),
+            readHistory(context, entries.getFirst()))) {
       return null;
     }
     Body body =
