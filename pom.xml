@@ -85,7 +85,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED ${hometree.unit.options}</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g ${hometree.unit.options}</argLine>
           <forkCount>${hometree.unit.forks}</forkCount>
           <runOrder>${hometree.unit.order}</runOrder>
           <environmentVariables><LC_ALL>C.UTF-8</LC_ALL></environmentVariables>

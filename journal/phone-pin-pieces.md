@@ -38,3 +38,5 @@ It does not, because moving a terabyte between two of its disks would then leave
 A group's ID contains its path, such as `2019/06`, so regrouping ended the pin. Mapping it to a new group fails when no group has the same files, as after `year,month` becomes `kind`.
 Keeping only the stored files would leave the pin incomplete for good. The names in the ID are now read as a filter over the folder's files, which needs no new stored state and so covers existing pins.
 Such a pin costs a pass over its whole folder per plan. A device or extension that is named like a year is read as one, and then matches nothing, as before.
+
+**Freeing each buffer at once failed.** On a machine with ten runnable threads for each core, the growth was once 296 MiB. Detaching every received buffer and every stored piece with `ArrayBuffer.transfer` raised it to 576 MiB in one run, probably because the buffers are what triggers the collection of IndexedDB's own copies.
