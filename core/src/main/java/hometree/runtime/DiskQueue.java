@@ -2,6 +2,8 @@ package hometree.runtime;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,7 +105,27 @@ public final class DiskQueue {
     }
     boolean isExcess = taskCount.get() >= MAX_WAITING_TASKS;
     requireResponsive(isExcess);
-    CompletableFuture<T> result = submitTask(task);
+    return awaitResult(submitTask(task), isExcess);
+  }
+
+  /** As {@link #runTask}, for {@code tasks} that run at the same time. */
+  public void runTasks(List<Runnable> tasks) throws IOException {
+    requireResponsive(/* isExcess= */ false);
+    List<CompletableFuture<Boolean>> results = new ArrayList<>();
+    for (Runnable task : tasks) {
+      results.add(
+          submitTask(() -> {
+            task.run();
+            return true;
+          }));
+    }
+    for (CompletableFuture<Boolean> result : results) {
+      awaitResult(result, /* isExcess= */ false);
+    }
+  }
+
+  private <T extends @Nullable Object> T awaitResult(CompletableFuture<T> result, boolean isExcess)
+      throws IOException {
     try {
       awaitCompletion(result, isExcess);
     } catch (DiskTimeoutException e) {

@@ -10,6 +10,7 @@ import hometree.model.Revision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +70,25 @@ class ComparisonPropertyTest extends CopyTestBase {
     assertThat(nas.replica.getSnapshot().getChangeCount()).isEqualTo(changeCount + fileCount);
     assertThat(nas.volume.successfulOpenCount).hasValue(fileCount);
     assertThat(nas.volume.diskTaskCount).hasValue(2);
+  }
+
+  @Test
+  void concurrentTasksReadEachSmallAndLargeFileOnce() {
+    List<Id> copies = new ArrayList<>();
+    for (int index = 0; index < 400; index++) {
+      byte[] bytes = createBytes(index / 2, index % 100 < 98 ? 100 : 600_000);
+      copies.add(nas.volume.createFile("copy" + index, bytes));
+    }
+    AtomicInteger checkCount = new AtomicInteger();
+
+    boolean hasWork = true;
+    while (hasWork) {
+      hasWork = getComparer(nas).runSlice(() -> checkCount.incrementAndGet() % 7 == 0);
+    }
+    household.replicateAll();
+
+    assertThat(copies).allMatch(file -> locateFile(file).fileCount() == 2);
+    assertThat(nas.volume.readByteCount).hasValue(392 * 100 + 8 * 600_000);
   }
 
   private void createFile(Device device, Random random) {

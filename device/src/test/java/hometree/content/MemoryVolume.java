@@ -126,9 +126,10 @@ final class MemoryVolume implements LocalFiles {
   }
 
   @Override
-  public boolean runOnDisk(Id file, Runnable work) {
-    diskTaskCount.incrementAndGet();
-    return LocalFiles.super.runOnDisk(file, work);
+  public boolean runOnDisk(Id file, List<Runnable> tasks) {
+    diskTaskCount.addAndGet(tasks.size());
+    tasks.parallelStream().forEach(Runnable::run);
+    return true;
   }
 
   @Override

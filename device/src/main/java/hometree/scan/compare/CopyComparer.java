@@ -43,7 +43,7 @@ public final class CopyComparer {
   private static final long STEP_MILLIS = 1000;
 
   private static final int MAX_RESULTS_PER_STEP = 4096;
-  private static final int MAX_FILES_PER_BATCH = 512;
+  private static final int MAX_FILES_PER_BATCH = 2048;
 
   private final Replica replica;
   private final LocalFiles localFiles;
@@ -174,7 +174,7 @@ public final class CopyComparer {
     private final ReplicaSnapshot snapshot;
     private final long deadlineMillis = monotonicMillis.getAsLong() + STEP_MILLIS;
     private final ComparisonResults results;
-    private HashingJobs jobs;
+    private final BatchReader reader;
 
     /** The requested files that are newer than {@link #snapshot}. */
     private final List<Id> laterRequests = new ArrayList<>();
@@ -182,7 +182,7 @@ public final class CopyComparer {
     Step(ReplicaSnapshot snapshot) {
       this.snapshot = snapshot;
       this.results = new ComparisonResults(snapshot);
-      this.jobs = new HashingJobs(replica, snapshot, localFiles);
+      this.reader = new BatchReader(replica, snapshot, localFiles);
     }
 
     /** Returns whether work remains or its results may lead to more. */
@@ -192,10 +192,7 @@ public final class CopyComparer {
       while ((purpose = findNextPurpose()) != null && getFreeResultCount() > 0 && !isDue()) {
         HashingJobs.Job job = suspendedJobs.remove(purpose);
         if (job != null) {
-          int[] rows = {snapshot.findRow(job.file().key())};
-          Id file = job.file().key().subject();
-          readFiles(
-              purpose, file, rows, (reader, _) -> reader.continueJob(job, isExpired), isExpired);
+          continueJob(purpose, job, isExpired);
         } else if (purpose == Purpose.WITHDRAWAL) {
           withdrawFirstFingerprint();
         } else {
@@ -240,15 +237,24 @@ public final class CopyComparer {
       }
       RoaringBitmap improbableRows =
           RoaringBitmap.and(RoaringBitmap.bitmapOf(rows), queue.improbableRows);
-      int readCount =
-          readFiles(
-              purpose,
+      List<Outcome> outcomes =
+          reader.readFiles(
               Records.getId(snapshot.getTable(), rows[0]),
               rows,
-              (reader, row) ->
-                  reader.readFile(purpose, row, improbableRows.contains(row), isExpired),
+              (jobs, row) -> jobs.readFile(purpose, row, improbableRows.contains(row), isExpired),
               isExpired);
-      queuedRows.andNot(RoaringBitmap.bitmapOf(Arrays.copyOf(rows, readCount)));
+      queuedRows.andNot(RoaringBitmap.bitmapOf(Arrays.copyOf(rows, outcomes.size())));
+      for (int index = 0; index < outcomes.size(); index++) {
+        recordOutcome(purpose, rows[index], outcomes.get(index));
+      }
+    }
+
+    private void continueJob(Purpose purpose, HashingJobs.Job job, BooleanSupplier isExpired) {
+      int[] rows = {snapshot.findRow(job.file().key())};
+      List<Outcome> outcomes =
+          reader.readFiles(
+              job.file().key().subject(), rows, (jobs, _) -> jobs.continueJob(job, isExpired), isExpired);
+      recordOutcome(purpose, rows[0], outcomes.getFirst());
     }
 
     private RoaringBitmap takeRequestedRow() {
@@ -284,44 +290,6 @@ public final class CopyComparer {
       Records.Location location =
           Records.findLocation(snapshot, Records.getId(snapshot.getTable(), row));
       return location == null ? null : location.volume();
-    }
-
-    /**
-     * Reads {@code rows} in one task on the disk of {@code file}, because a change of threads costs
-     * more than reading a small file. Returns how many of them it has dealt with: at least one.
-     */
-    private int readFiles(
-        Purpose purpose,
-        Id file,
-        int[] rows,
-        BiFunction<HashingJobs, Integer, Outcome> readRow,
-        BooleanSupplier isExpired) {
-      HashingJobs reader = jobs;
-      Queue<Outcome> outcomes = new ConcurrentLinkedQueue<>();
-      AtomicBoolean isAbandoned = new AtomicBoolean();
-      boolean hasEnded =
-          localFiles.runOnDisk(
-              file,
-              () -> {
-                for (int index = 0; index < rows.length && !isAbandoned.get(); index++) {
-                  Outcome outcome = readRow.apply(reader, rows[index]);
-                  outcomes.add(outcome);
-                  if (outcome instanceof HashingJobs.Job || isExpired.getAsBoolean()) {
-                    return;
-                  }
-                }
-              });
-      isAbandoned.set(true);
-      List<Outcome> received = new ArrayList<>(outcomes);
-      if (!hasEnded) {
-        jobs = new HashingJobs(replica, snapshot, localFiles);
-        received.addAll(
-            Collections.nCopies(rows.length - received.size(), new HashingJobs.Failure()));
-      }
-      for (int index = 0; index < received.size(); index++) {
-        recordOutcome(purpose, rows[index], received.get(index));
-      }
-      return received.size();
     }
 
     private void recordOutcome(Purpose purpose, int row, Outcome outcome) {

@@ -28,7 +28,9 @@ import org.slf4j.LoggerFactory;
  */
 final class HashingJobs {
   private static final Logger LOG = LoggerFactory.getLogger(HashingJobs.class);
-  private static final int BUFFER_BYTES = 256 << 10;
+
+  /** A file of this size is hashed in one read, so its job is never left unfinished. */
+  static final int BUFFER_BYTES = 256 << 10;
 
   /** What reading one file has led to. */
   sealed interface Outcome {}
@@ -50,11 +52,11 @@ final class HashingJobs {
   private final LocalFiles.StorageProbe probe;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
-  HashingJobs(Replica replica, ReplicaSnapshot snapshot, LocalFiles localFiles) {
+  HashingJobs(Replica replica, ReplicaSnapshot snapshot, LocalFiles localFiles, LocalFiles.StorageProbe probe) {
     this.replica = replica;
     this.snapshot = snapshot;
     this.localFiles = localFiles;
-    probe = localFiles.createStorageProbe();
+    this.probe = probe;
   }
 
   /** With {@code isImprobable}, a fingerprint omits the digest. */

@@ -114,11 +114,11 @@ public interface LocalFiles {
   }
 
   /**
-   * Runs {@code work} as one task of the disk of {@code file}, so that its calls on that disk need
-   * no change of threads. Returns false if the disk blocks; {@code work} may then still run.
+   * Runs {@code tasks}, at once or in turn, as tasks of the disk of {@code file}, so that their calls
+   * on that disk need no change of threads. Returns false if the disk blocks; they may still run then.
    */
-  default boolean runOnDisk(Id file, Runnable work) {
-    work.run();
+  default boolean runOnDisk(Id file, List<Runnable> tasks) {
+    tasks.forEach(Runnable::run);
     return true;
   }
 

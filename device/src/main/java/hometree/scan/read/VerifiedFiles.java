@@ -107,13 +107,14 @@ public final class VerifiedFiles implements LocalFiles {
   }
 
   @Override
-  public boolean runOnDisk(Id file, Runnable work) {
+  public boolean runOnDisk(Id file, List<Runnable> tasks) {
     ScannedVolume scanner = findScanner(file);
     if (scanner == null) {
-      return LocalFiles.super.runOnDisk(file, work);
+      return LocalFiles.super.runOnDisk(file, tasks);
     }
     try {
-      return scanner.getDiskQueue().runTask(() -> LocalFiles.super.runOnDisk(file, work));
+      scanner.getDiskQueue().runTasks(tasks);
+      return true;
     } catch (IOException e) {
       return false;
     }
