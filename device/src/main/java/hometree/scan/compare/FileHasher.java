@@ -75,6 +75,8 @@ final class FileHasher {
           break;
         }
       }
+      // Terabytes of pages that are read once would evict the mapped index.
+      reader.releaseCachedPages(hashedBytes < totalBytes ? hashedBytes : size);
     }
     return hashedBytes < totalBytes ? null : digest.digest();
   }

@@ -41,6 +41,9 @@ public interface VolumeFileSystem {
     /** Reads at {@code position} and returns the byte count, or -1 at the end of the file. */
     int read(ByteBuffer target, long position) throws IOException;
 
+    /** Lets the system drop its cached pages of the bytes before {@code endPosition}. */
+    default void releaseCachedPages(long endPosition) throws IOException {}
+
     /** Reads until {@code target} is full or the file ends, and returns the byte count. */
     default int readFully(ByteBuffer target, long position) throws IOException {
       int total = 0;

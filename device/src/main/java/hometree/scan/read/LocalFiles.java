@@ -48,6 +48,9 @@ public interface LocalFiles {
      */
     int read(ByteBuffer target, long position);
 
+    /** Says that the bytes before {@code endPosition} will not be read again soon. */
+    default void releaseCachedPages(long endPosition) {}
+
     @Override
     void close();
   }

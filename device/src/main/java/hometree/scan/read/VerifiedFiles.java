@@ -428,6 +428,15 @@ public final class VerifiedFiles implements LocalFiles {
     }
 
     @Override
+    public void releaseCachedPages(long endPosition) {
+      try {
+        file.releaseCachedPages(endPosition);
+      } catch (IOException e) {
+        throw createUnavailableFailure(path, ScanStoppedException.describeFailure(e));
+      }
+    }
+
+    @Override
     public void close() {
       file.close();
     }

@@ -22,6 +22,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * has reused it.
  */
 final class LinuxOpenFile implements VolumeFileSystem.OpenFile {
+  private static final int POSIX_FADV_DONTNEED = 4;
+
   private final LinuxFileSystem fileSystem;
   private final ReentrantLock lock = new ReentrantLock();
   private final int descriptor;
@@ -87,6 +89,16 @@ final class LinuxOpenFile implements VolumeFileSystem.OpenFile {
       }
     }
     return count == 0 ? -1 : count;
+  }
+
+  @Override
+  public void releaseCachedPages(long endPosition) throws IOException {
+    lock.lock();
+    try {
+      Syscall.FADVISE64.invoke(getDescriptor(), 0, endPosition, POSIX_FADV_DONTNEED, 0);
+    } finally {
+      lock.unlock();
+    }
   }
 
   @Override
