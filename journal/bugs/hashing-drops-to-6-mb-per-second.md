@@ -8,4 +8,6 @@
 
 **Fix.** The launchers pass `-XX:UseAVX=2` to every command on x86-64 under Linux and Windows, so it covers each caller. The AMD processors on which the fix was written do not show the fault, so the only evidence is the finder's measurement.
 
+**Cost.** On an AMD EPYC with AVX-512, one thread of AES-GCM falls from 6.7 and 7.8 GB/s to 2.6 and 3.0. SHA-256 stays at 1.6 GB/s.
+
 **Test.** `jvm_uses_avx_512.py` reads the JVM's setting for three commands. It cannot show the rate.

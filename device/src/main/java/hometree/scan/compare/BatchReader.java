@@ -73,8 +73,8 @@ final class BatchReader {
       jobsByTask = createJobs();
     }
     return IntStream.range(0, hasEnded ? batch.nextIndex.get() : rows.length)
-        .<Outcome>mapToObj(
-            index -> Objects.requireNonNullElse(batch.outcomes.get(index), new HashingJobs.Failure()))
+        .<Outcome>mapToObj(index ->
+            Objects.requireNonNullElse(batch.outcomes.get(index), new HashingJobs.Failure()))
         .toList();
   }
 

@@ -15,17 +15,12 @@ import hometree.scan.volume.UnmarkedDiskSearch;
 import hometree.tree.TreeView;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -253,7 +248,10 @@ public final class CopyComparer {
       int[] rows = {snapshot.findRow(job.file().key())};
       List<Outcome> outcomes =
           reader.readFiles(
-              job.file().key().subject(), rows, (jobs, _) -> jobs.continueJob(job, isExpired), isExpired);
+              job.file().key().subject(),
+              rows,
+              (jobs, _) -> jobs.continueJob(job, isExpired),
+              isExpired);
       recordOutcome(purpose, rows[0], outcomes.getFirst());
     }
 

@@ -52,7 +52,11 @@ final class HashingJobs {
   private final LocalFiles.StorageProbe probe;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
-  HashingJobs(Replica replica, ReplicaSnapshot snapshot, LocalFiles localFiles, LocalFiles.StorageProbe probe) {
+  HashingJobs(
+      Replica replica,
+      ReplicaSnapshot snapshot,
+      LocalFiles localFiles,
+      LocalFiles.StorageProbe probe) {
     this.replica = replica;
     this.snapshot = snapshot;
     this.localFiles = localFiles;

@@ -68,7 +68,8 @@ final class VersionRenewal {
     List<UnverifiedFile> readable = new ArrayList<>();
     return localFiles.runOnDisk(
             files.getFirst().id(),
-            List.of(() -> files.stream().filter(file -> isReadable(probe, file)).forEach(readable::add)))
+            List.of(() ->
+                files.stream().filter(file -> isReadable(probe, file)).forEach(readable::add)))
         ? readable
         : List.of();
   }

@@ -117,8 +117,9 @@ public interface LocalFiles {
   }
 
   /**
-   * Runs {@code tasks}, at once or in turn, as tasks of the disk of {@code file}, so that their calls
-   * on that disk need no change of threads. Returns false if the disk blocks; they may still run then.
+   * Runs {@code tasks}, at once or in turn, as tasks of the disk of {@code file}, so that their
+   * calls on that disk need no change of threads. Returns false if the disk blocks; they may still
+   * run then.
    */
   default boolean runOnDisk(Id file, List<Runnable> tasks) {
     tasks.forEach(Runnable::run);
