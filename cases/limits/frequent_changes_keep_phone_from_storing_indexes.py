@@ -1,13 +1,11 @@
 """About a minute after its first sync, a phone has stored the indexes that make offline reads fast (B9; phones.md).
 
 Trigger: the household gets one new file a second while the page is open. A device that compares copies, as for hours
-after a new disk is added, has the same effect. The page then stores no index, however long it stays open, and does that
-work only once it is offline, which shows as a growth of its storage. --control adds no file.
-Cause (confirmed by reading): `waitUntilQuiet` in web/offline/index-writer.js needs the same manifest for 3 s before a
-batch, and every sync replaces the manifest, even if it changes one row.
+after a new disk is added, has the same effect. The page then stored no index, however long it stayed open, and did that
+work only once it was offline, which shows as a growth of its storage. --control adds no file.
+Cause: web/offline/index-writer.js needed the same manifest for 3 s before a batch, and every sync replaces the
+manifest, even if it changes one row.
 """
-# Expected failure: that it has with its indexes
-# Attempts: 4
 
 import os
 import time

@@ -37,8 +37,8 @@ function showRoute() {
   browsePage.showRoute(parameters);
 }
 
-function startPage() {
-  if (IS_PAIRED) startOfflineSupport();
+async function startPage() {
+  if (IS_PAIRED) await startOfflineSupport();
   else restoreTabState();
   document.body.append(
     createSidebar(),
@@ -52,4 +52,4 @@ function startPage() {
 
 const pairingPath = findInstalledPairingPath();
 if (pairingPath) location.replace(pairingPath);
-else startPage();
+else await startPage();

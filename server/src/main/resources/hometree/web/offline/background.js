@@ -14,30 +14,28 @@ import {
   selectLaterEdits,
 } from "./outbox.js";
 import { restoreOutbox } from "./outbox-store.js";
+import { getOwnPath, readOwnerPath } from "./pairing-owner.js";
 import { addPhoneAvailability } from "./phone-availability.js";
 import { deleteUnpinnedFiles, syncPins } from "./phone-pins.js";
 import { pinState } from "./pin-store.js";
 import { registerServiceWorker, updateServiceWorker } from "./registration.js";
 import { deleteDataIfRevoked } from "./revocation.js";
+import { isSessionLost } from "./session-coverage.js";
 import { refreshStorageState, requestPersistence } from "./storage-manager.js";
+import { checkStore } from "./store-check.js";
+import { firstRequest, restoreSyncMember } from "./sync-member.js";
 import { routeRequest } from "./transport.js";
-import { isStoreVerified } from "./tree-store.js";
-import {
-  isSessionLost,
-  loadManifest,
-  peekManifest,
-  releaseSecuredEdits,
-  syncTree,
-} from "./tree-sync.js";
+import { isStoreVerified, storeState } from "./tree-store.js";
+import { loadManifest, peekManifest, releaseSecuredEdits, syncTree } from "./tree-sync.js";
 
+/** Another tab may be syncing. */
+const MAX_START_DELAY_MILLIS = 700;
 const RETRY_DELAY_MILLIS = 3000;
 const REPORT_DELAY_MILLIS = 400;
 const FILE_CHECK_INTERVAL_MILLIS = 10_000;
 const PIN_RETRY_DELAY_MILLIS = 30_000;
 
 export const phoneState = {
-  /** False until the outbox has been read. */
-  isLoaded: false,
   manifest: /** @type {Manifest | null} */ (null),
   pendingCount: 0,
   refusedCount: 0,
@@ -50,14 +48,16 @@ export const phoneState = {
 /** Counts changes of the tree, and reconnections, after which the pairing's folders may differ. */
 let changeCount = 0;
 let syncedChangeCount = -1;
+/** Counts the syncs that have ended in any way. */
+let syncCount = 0;
 /** Counts the reconnections and the returns to the page, before which changes went unnoticed. */
 let resumeCount = 0;
 let lastFileCheck = { token: /** @type {string | null} */ (null), millis: -Infinity };
 let lastPinSync = { key: "", millis: 0, pinCount: -1 };
 
-/** Returns whether the stored tree has all that the selected member has reported. */
+/** Returns whether the stored tree is complete, and has all that the selected member has reported. */
 export function isTreeCurrent() {
-  return phoneState.isLoaded && phoneState.manifest?.sessionToken === getSessionToken();
+  return storeState.isComplete && phoneState.manifest?.sessionToken === getSessionToken();
 }
 
 /** Returns whether the browser's storage, which is full or denied, takes no tree. */
@@ -69,8 +69,17 @@ export function isOnlineOnly() {
   );
 }
 
-export function startOfflineSupport() {
+/** Resolves once the first sync's request has left, which everything else on the page would delay. */
+export async function startOfflineSupport() {
   setTransport(addPhoneAvailability(routeRequest));
+  restoreSyncMember();
+  subscribe("digest", () => changeCount++);
+  const firstUpdate = Promise.withResolvers();
+  subscribe(
+    "digest",
+    scheduleTask("tree", () => updateTree().finally(() => firstUpdate.resolve(null))),
+  );
+  await Promise.race([firstRequest, firstUpdate.promise, sleep(MAX_START_DELAY_MILLIS)]);
   registerServiceWorker().then(
     requestPersistence,
     () => null, // The "Offline" page says that no service worker is active.
@@ -84,8 +93,10 @@ export function startOfflineSupport() {
     await deliverEdits();
     await releaseSecuredEdits();
   });
-  subscribe("digest", () => changeCount++);
-  subscribe("digest", scheduleTask("tree", updateTree));
+  subscribe(
+    "change",
+    scheduleTask("check", async () => syncCount > 0 && checkStore()),
+  );
   liveState.waitForSync = async () => {
     if (!liveState.hasStoredTree) return;
     await navigator.locks.request("tree", () => null);
@@ -115,12 +126,22 @@ function scheduleTask(name, task) {
       phoneState.errors.delete(name);
     } catch (error) {
       phoneState.errors.set(name, error);
-      await sleep(startMillis + RETRY_DELAY_MILLIS - performance.now());
+      await waitForRetry(startMillis + RETRY_DELAY_MILLIS - performance.now());
     }
   });
   subscribe("status", runTask);
   runTask();
   return runTask;
+}
+
+/** @param {number} millis cut short by a reconnection or a change of the member */
+async function waitForRetry(millis) {
+  const subscription = new AbortController();
+  await Promise.race([
+    sleep(millis),
+    new Promise((resolve) => subscribe("connection", () => resolve(null), subscription.signal)),
+  ]);
+  subscription.abort();
 }
 
 async function refreshState() {
@@ -130,7 +151,6 @@ async function refreshState() {
   phoneState.pendingCount = edits.filter(isPending).length;
   phoneState.refusedCount = edits.filter((edit) => edit.error).length;
   const manifest = (phoneState.manifest = await loadManifest());
-  phoneState.isLoaded = true;
   liveState.hasStoredTree = manifest !== null;
   const { status } = liveState;
   document.body.classList.toggle("read-only", Boolean(status?.read_only ?? manifest?.isReadOnly));
@@ -139,7 +159,8 @@ async function refreshState() {
 
 async function updateTree() {
   const { status, errorCode } = liveState;
-  if (!status || errorCode) return;
+  // The first sync does not wait for the status, unless that decides which stored data may stay.
+  if (errorCode || (!status && (await readOwnerPath()) !== getOwnPath())) return;
   const startCount = changeCount;
   // A repeated delivery changes no token, but only a sync removes its edit from the queue.
   const manifest = await peekManifest();
@@ -154,8 +175,11 @@ async function updateTree() {
   try {
     await syncTree();
   } catch (error) {
-    phoneState.hasLostChanges = hasErrorCode(error, "replica_behind") && (await isSessionLost());
+    phoneState.hasLostChanges =
+      hasErrorCode(error, "replica_behind") && (await isSessionLost(await loadManifest()));
     throw error;
+  } finally {
+    syncCount++;
   }
   phoneState.hasLostChanges = false;
   phoneState.manifest = await peekManifest();

@@ -6,13 +6,19 @@ const LENGTH_BYTES = 4;
 /**
  * Yields frames that are valid until the next one: new memory costs a page fault for each 4 KB.
  * @param {ReadableStream<Uint8Array>} body
+ * @param {(read: Promise<unknown>) => Promise<void>} [handleRead] runs while `read` waits for bytes
  */
-export async function* iterateFrames(body) {
+export async function* iterateFrames(body, handleRead) {
   const reader = body.getReader();
   let buffer = new Uint8Array(LENGTH_BYTES);
   let [target, filledLength, isLength] = [buffer, 0, true];
+  const readPiece = async () => {
+    const read = reader.read();
+    await handleRead?.(read);
+    return (await read).value;
+  };
   try {
-    for (let piece; (piece = (await reader.read()).value);) {
+    for (let piece; (piece = await readPiece());) {
       while (piece.length > 0) {
         const count = Math.min(piece.length, target.length - filledLength);
         target.set(piece.subarray(0, count), filledLength);

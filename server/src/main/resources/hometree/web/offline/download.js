@@ -5,6 +5,12 @@ import { liveState, subscribe } from "../core/live.js";
 /** Applies once there is another sign that the connection has died. */
 const SUSPECT_IDLE_MILLIS = 10_000;
 const MAX_IDLE_MILLIS = 300_000;
+/** After this time without bytes, a download is "silent". */
+const SILENCE_MILLIS = 800;
+/** Setting a timer for each piece of a large response would cost a phone as much as reading it. */
+const CHECK_INTERVAL_MILLIS = 200;
+
+/** @typedef {"receiving" | "silent" | "ended"} DownloadState */
 
 /** A download has received no bytes for its idle timeout. */
 class IdleTimeoutError extends ApiError {
@@ -20,30 +26,39 @@ class IdleTimeoutError extends ApiError {
  * @param {RequestOptions} [options]
  * @param {number} [maxIdleMillis] also aborts it after that time without bytes, because one
  *     connection can die while the status arrives on another
+ * @param {(state: DownloadState) => unknown} [handleState] gets each change of the state
  */
-export async function startDownload(operation, options = {}, maxIdleMillis = Infinity) {
+export async function startDownload(
+  operation,
+  options = {},
+  maxIdleMillis = Infinity,
+  handleState = undefined,
+) {
   const request = new AbortController();
   const monitor = new AbortController();
-  let [timer, progressMillis, suspicionMillis] = [0, performance.now(), Infinity];
-  // Setting a timer for each piece of a large response would cost a phone as much as reading it.
-  const recordProgress = () => {
-    progressMillis = performance.now();
-    suspicionMillis = Infinity;
+  // Only the time in which the caller waits for bytes counts, because a slow phone reads late.
+  let [waitStartMillis, suspicionMillis] = [performance.now(), Infinity];
+  let state = /** @type {DownloadState | null} */ (null);
+  const setState = (/** @type {DownloadState} */ newState) => {
+    if (state !== newState && state !== "ended") handleState?.((state = newState));
   };
-  const checkProgress = () => {
-    const remainingMillis =
-      Math.min(progressMillis + maxIdleMillis, suspicionMillis + SUSPECT_IDLE_MILLIS) -
-      performance.now();
-    if (remainingMillis > 0)
-      return void (timer = setTimeout(
-        checkProgress,
-        Math.min(remainingMillis, SUSPECT_IDLE_MILLIS),
-      ));
+  const recordProgress = () => {
+    waitStartMillis = suspicionMillis = Infinity;
+    setState("receiving");
+  };
+  const timer = setInterval(() => {
+    const millis = performance.now();
+    if (millis >= waitStartMillis + SILENCE_MILLIS) setState("silent");
+    if (millis < Math.min(waitStartMillis + maxIdleMillis, suspicionMillis + SUSPECT_IDLE_MILLIS))
+      return;
     request.abort(new IdleTimeoutError());
     monitor.abort();
-  };
+  }, CHECK_INTERVAL_MILLIS);
   const recordSuspicion = () => (suspicionMillis = Math.min(suspicionMillis, performance.now()));
-  monitor.signal.addEventListener("abort", () => clearTimeout(timer));
+  monitor.signal.addEventListener("abort", () => {
+    clearInterval(timer);
+    setState("ended");
+  });
   options.signal?.addEventListener("abort", () => monitor.abort(), { signal: monitor.signal });
   subscribe(
     "status",
@@ -53,22 +68,26 @@ export async function startDownload(operation, options = {}, maxIdleMillis = Inf
   document.addEventListener("visibilitychange", () => document.hidden || recordSuspicion(), {
     signal: monitor.signal,
   });
-  checkProgress();
   try {
     const signal = AbortSignal.any([request.signal, options.signal ?? request.signal]);
     const method = options.body ? "POST" : "GET";
     const response = await sendToDevice(method, operation, { ...options, signal, isRead: true });
     recordProgress();
-    const { readable, writable } = new TransformStream({
-      transform(bytes, controller) {
+    const reader = response.body?.getReader();
+    const endMonitor = () => monitor.abort();
+    Promise.resolve(reader?.closed).then(endMonitor, endMonitor);
+    if (!reader) return response;
+    const body = new ReadableStream({
+      async pull(controller) {
+        waitStartMillis = performance.now();
+        const { value } = await reader.read();
         recordProgress();
-        controller.enqueue(bytes);
+        if (value) controller.enqueue(value);
+        else controller.close();
       },
+      cancel: (reason) => reader.cancel(reason),
     });
-    // The reader of the result gets any failure.
-    const completion = response.body?.pipeTo(writable).catch(() => null);
-    Promise.resolve(completion).then(() => monitor.abort());
-    return new Response(response.body && readable, response);
+    return new Response(body, response);
   } catch (error) {
     monitor.abort();
     throw error;

@@ -1,4 +1,4 @@
-// While the page is idle, stores what makes reads of the published tree cheap, in this order: the
+// Between syncs and reads, stores what makes reads of the published tree cheap, in this order: the
 // segments' indexes, the name index, and each page of rows by itself. Reads work without them.
 import { coalesceCalls, sleep } from "../core/tasks.js";
 import { runTransaction } from "./database.js";
@@ -13,14 +13,15 @@ import { loadNameKeys } from "./name-keys.js";
 import { INDEX_NAMES, IndexedValues } from "./segment-indexes.js";
 import { estimateStorage } from "./storage-manager.js";
 import { packSections, sealValue } from "./stored-value.js";
+import { waitUntilIdle } from "./sync-priority.js";
 import { SYNC_LOCK } from "./tree-download.js";
 import { rewriteSparsePacks, valueCache } from "./tree-store.js";
 import { SNAPSHOT_LOCK, loadManifest } from "./tree-sync.js";
 import { PAGES_MARKER, formatIndexKey, formatPageKey } from "./value-cache.js";
 import { compactPacks, loadPackedKeys, writePacks } from "./value-packs.js";
 
-/** A sync is often followed by another, which a batch would delay. */
-const QUIET_MILLIS = 3000;
+/** The longest wait for an idle page before the first batch, in which the views show the new tree. */
+const MAX_FIRST_PAUSE_MILLIS = 3000;
 /** A smaller segment is soon merged, and deriving its indexes costs less than reading them. */
 const MIN_INDEXED_ROWS = 256;
 /** Fills a pack of hashes. */
@@ -31,10 +32,8 @@ let minLargeRows = 400_000;
 /** Leaves room for the next sync and for pins. */
 const MIN_FREE_BYTES = 32 << 20;
 
-/** @type {{manifest?: Manifest, minRows?: number}} the last state in which nothing remained to write */
-let indexed = {};
-/** @type {Manifest | null} */
-let quietManifest = null;
+/** Describes the last segments for which nothing remained to write. */
+let indexedKey = "";
 
 export const scheduleIndexWrites = coalesceCalls(async () => {
   // After a failure, such as full storage, reads derive the indexes that they need.
@@ -48,26 +47,19 @@ export const scheduleIndexWrites = coalesceCalls(async () => {
 export function writeIndexes(minRows = minLargeRows) {
   minLargeRows = minRows;
   return navigator.locks.request("indexes", async () => {
-    for (let hasMore = true; hasMore;) {
-      await waitUntilQuiet();
+    for (let [hasMore, maxPauseMillis] = [true, MAX_FIRST_PAUSE_MILLIS]; hasMore;) {
+      await navigator.locks.request(SYNC_LOCK, () => null);
+      await waitUntilIdle(maxPauseMillis);
+      const startMillis = performance.now();
       hasMore = await navigator.locks.request(
         SNAPSHOT_LOCK,
         { mode: "shared" },
         async () => (await writeBatch(minLargeRows)) || rewriteSparsePacks(),
       );
+      // A busy page keeps at least half of the time.
+      maxPauseMillis = performance.now() - startMillis;
     }
   });
-}
-
-/** Resolves once no sync is running, and the stored tree has not changed for a while. */
-async function waitUntilQuiet() {
-  for (
-    let manifest;
-    (manifest = await navigator.locks.request(SYNC_LOCK, loadManifest)) !== quietManifest;
-  ) {
-    await sleep(QUIET_MILLIS);
-    quietManifest = manifest;
-  }
 }
 
 /**
@@ -76,11 +68,12 @@ async function waitUntilQuiet() {
  */
 async function writeBatch(minRows) {
   const manifest = await loadManifest();
-  if (!manifest?.parts.folding || (manifest === indexed.manifest && minRows === indexed.minRows))
-    return false;
+  if (!manifest?.parts.folding) return false;
   const segments = Object.entries(manifest.parts)
     .flatMap(([key, part]) => (key.startsWith("block:") && part.segments) || [])
     .filter(({ rowCount }) => rowCount >= MIN_INDEXED_ROWS);
+  const key = [minRows, manifest.isScoped, ...segments.map(({ id }) => id)].join();
+  if (key === indexedKey) return false;
   // An entry that has left a limited phone's folders must not stay in the name index.
   const header = await selectNameIndex(manifest.isScoped ? [] : segments, minRows);
   if ((await estimateStorage()).freeBytes < MIN_FREE_BYTES) return false;
@@ -94,7 +87,7 @@ async function writeBatch(minRows) {
     (await writePartitions(header, segments, indexes)) ||
     (await deleteCoveredHashes(coveredIds)) ||
     (countRows(segments) >= minRows && (await writePages(segments, indexes)));
-  if (!hasWritten) indexed = { manifest, minRows };
+  if (!hasWritten) indexedKey = key;
   return hasWritten;
 }
 

@@ -1,5 +1,5 @@
-// Chooses the member that answers the page: the paired device if it is ready, and otherwise the
-// first other member that covers the session.
+// Chooses the member that answers the page: the paired device if it is ready and answers syncs, and
+// otherwise the first other member that covers the session. See also sync-member.js.
 import {
   SESSION_HEADER,
   buildUrl,
@@ -9,14 +9,22 @@ import {
   sendToDevice,
   setMemberPath,
 } from "../core/api.js";
-import { sleep } from "../core/tasks.js";
-import { buildMemberPath, loadMembers, updateMembers } from "./member-store.js";
+import { coalesceCalls, sleep } from "../core/tasks.js";
+import {
+  PAIRED_DEVICE_PATH,
+  buildMemberPath,
+  listMemberPaths,
+  updateMembers,
+} from "./member-store.js";
 import { reportsRevocation } from "./revocation.js";
+import { isSyncReceiving, probeSync } from "./sync-member.js";
+import { SYNC_LOCK } from "./tree-download.js";
 
 /** A computer that is off answers nothing, and a visit of 5 s must still sync. */
 const PROMPT_MILLIS = 1000;
 const PROBE_TIMEOUT_MILLIS = 4000;
-const PAIRED_DEVICE_PATH = "";
+const SYNC_PROBE_TIMEOUT_MILLIS = 30_000;
+const SYNC_PROBE_RETRY_MILLIS = 3000;
 
 /** @typedef {"ready" | "behind" | "unavailable"} MemberState */
 
@@ -44,17 +52,12 @@ export async function requestStatus(options) {
   }
 }
 
-async function listMemberPaths() {
-  const members = navigator.serviceWorker?.controller ? await loadMembers() : [];
-  return [PAIRED_DEVICE_PATH, ...members.flatMap(({ urls }) => urls.map(buildMemberPath))];
-}
-
 async function selectMember() {
   const currentPath = getMemberPath();
   const currentProbe = probeMember(currentPath);
   if (await isPromptlyReady(currentProbe)) {
     if (currentPath && (await isPromptlyReady(probeMember(PAIRED_DEVICE_PATH))))
-      setMemberPath(PAIRED_DEVICE_PATH);
+      returnToPairedDevice();
     return;
   }
   const probes = (await listMemberPaths()).map((path) => ({
@@ -67,12 +70,24 @@ async function selectMember() {
       probes.map(async ({ path, state }) => ((await state) === expected ? path : Promise.reject())),
     ).catch(() => null);
   // One that is behind takes no edit and changes no listing, but the page can say why.
-  setMemberPath(
+  const newPath =
     (await findPath("ready")) ??
-      ((await currentProbe) === "behind" ? currentPath : await findPath("behind")) ??
-      (probes.some(({ path }) => path === currentPath) ? currentPath : PAIRED_DEVICE_PATH),
-  );
+    ((await currentProbe) === "behind" ? currentPath : await findPath("behind")) ??
+    (probes.some(({ path }) => path === currentPath) ? currentPath : PAIRED_DEVICE_PATH);
+  // A running sync can use all of a slow link or processor, and so delay its member's probe.
+  if (getMemberPath() === currentPath && !isSyncReceiving()) setMemberPath(newPath);
 }
+
+/** Waits until that device answers a sync, and until the running one has ended. */
+const returnToPairedDevice = coalesceCalls(async () => {
+  if (getMemberPath() === PAIRED_DEVICE_PATH) return;
+  try {
+    await probeSync(PAIRED_DEVICE_PATH, AbortSignal.timeout(SYNC_PROBE_TIMEOUT_MILLIS));
+    await navigator.locks.request(SYNC_LOCK, () => setMemberPath(PAIRED_DEVICE_PATH));
+  } catch {
+    await sleep(SYNC_PROBE_RETRY_MILLIS);
+  }
+});
 
 /** @param {Promise<MemberState>} probe */
 async function isPromptlyReady(probe) {

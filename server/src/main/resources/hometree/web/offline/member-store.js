@@ -2,6 +2,7 @@
 // `members/HOST:PORT/`, which the service worker forwards.
 import { readValues, writeValue } from "./database.js";
 
+export const PAIRED_DEVICE_PATH = "";
 /** Each pairing has its own tokens, and its page and service worker share its path. */
 const STORAGE_KEY = `members ${new URL(".", location.href).pathname}`;
 
@@ -9,6 +10,12 @@ const STORAGE_KEY = `members ${new URL(".", location.href).pathname}`;
 export async function loadMembers() {
   const [text = "[]"] = await readValues("state", STORAGE_KEY);
   return JSON.parse(String(text));
+}
+
+/** Only the service worker can reach the other members. */
+export async function listMemberPaths() {
+  const members = navigator.serviceWorker?.controller ? await loadMembers() : [];
+  return [PAIRED_DEVICE_PATH, ...members.flatMap(({ urls }) => urls.map(buildMemberPath))];
 }
 
 /** @param {(members: StoredMember[]) => StoredMember[]} update */

@@ -1,6 +1,7 @@
 // Stores the phone's pins, and reports on them.
 import { liveState } from "../core/live.js";
 import { deleteValues, readValues, runTransaction, writeValue } from "./database.js";
+import { storeState } from "./tree-store.js";
 import { loadManifest } from "./tree-sync.js";
 
 /** `isTreeCurrent` is false from each start, reconnection or return to the page until a sync. */
@@ -20,7 +21,7 @@ export async function answerPinRequest(method, query) {
     await writeValue("pins", createPin(target), path);
   }
   if (method === "DELETE") await deleteValues("pins", [path]);
-  const isAwaitingSync = !pinState.isTreeCurrent && !liveState.errorCode;
+  const isAwaitingSync = !(pinState.isTreeCurrent && storeState.isComplete) && !liveState.errorCode;
   const manifest = await loadManifest();
   const isChecked = (/** @type {Stores["pins"]} */ pin) =>
     !isAwaitingSync && manifest !== null && pin.syncMillis === manifest.syncMillis;

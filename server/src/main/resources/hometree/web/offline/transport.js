@@ -28,7 +28,7 @@ const LOCAL_FALLBACK_CODES = ["owner_unreachable", "replica_behind", "unauthoriz
 
 /** Aborted while the device is unreachable, which ends the requests that hang. */
 let connection = new AbortController();
-connection.abort();
+connection.abort("no status yet"); // The default reason has a stack, for which V8 parses the page again.
 let firstStatus = /** @type {Promise<unknown> | null} */ (null);
 
 /** @type {Transport} */

@@ -18,7 +18,8 @@ import { finishLargeSync, startLargeSync } from "./sync-priority.js";
 export const FORMAT = 6;
 const MIN_LARGE_FRAME_COUNT = 32;
 const MAX_UNSTORED_BYTES = 4 << 20;
-const MAX_UNSTORED_MILLIS = 1500;
+/** A short visit must store something, so the interval between writes starts short and doubles. */
+const [MIN_UNSTORED_MILLIS, MAX_UNSTORED_MILLIS] = [500, 1500];
 /** A shorter last segment is fetched again with the next change, which merges the two. */
 const MIN_RETAINED_ROWS = 256;
 /** Blocks change together, so limits by key keep one sync from merging all of them. */
@@ -66,6 +67,7 @@ class StagedDelta {
   #unstoredValues = new Map();
   #unstoredBytes = 0;
   #lastWrite = { millis: performance.now(), completion: Promise.resolve() };
+  #maxUnstoredMillis = MIN_UNSTORED_MILLIS;
   #vectorId = createPartId();
   #isComplete = true;
   /** Whether the response has only the rows of new blocks; see the device's `EarlyRows`. */
@@ -106,7 +108,7 @@ class StagedDelta {
     let header = /** @type {DeltaHeader | null} */ (null);
     let [frameCount, hasTrailer, isFinished] = [0, false, false];
     try {
-      for await (const reader of iterateFrames(body)) {
+      for await (const reader of iterateFrames(body, (read) => this.#storeDuringStall(read))) {
         const [key, digest] = [reader.readString(), reader.readString()];
         hasTrailer = key === "trailer";
         if (!header) header = this.#applyHeader(readJson(reader));
@@ -117,7 +119,7 @@ class StagedDelta {
         progress.totalCount = hasTrailer
           ? progress.storedCount
           : Math.max(header.expected_keys.length, frameCount);
-        const isDue = performance.now() - this.#lastWrite.millis > MAX_UNSTORED_MILLIS;
+        const isDue = !hasTrailer && this.#getRemainingMillis() < 0;
         if (isDue || this.#unstoredBytes > MAX_UNSTORED_BYTES) await this.#startWrite();
       }
       if (!header || !hasTrailer) throw new Error("The device's list of files has ended early.");
@@ -242,6 +244,22 @@ class StagedDelta {
     return { id, valueCount: values.size };
   }
 
+  /** Returns the time until the next write is due. */
+  #getRemainingMillis() {
+    return this.#lastWrite.millis + this.#maxUnstoredMillis - performance.now();
+  }
+
+  /** @param {Promise<unknown>} read of the response's next bytes */
+  async #storeDuringStall(read) {
+    const isDue = await new Promise((resolve) => {
+      if (this.#unstoredBytes === 0) return resolve(false);
+      const timer = setTimeout(resolve, this.#getRemainingMillis(), true);
+      const cancelTimer = () => resolve(clearTimeout(timer));
+      read.then(cancelTimer, cancelTimer);
+    });
+    if (isDue) await this.#startWrite();
+  }
+
   /** Waits for the previous write, so that decoding overlaps with only one. */
   async #startWrite() {
     await this.#lastWrite.completion;
@@ -251,6 +269,7 @@ class StagedDelta {
     this.#lastWrite = { millis: performance.now(), completion };
     this.#unstoredValues = new Map();
     this.#unstoredBytes = 0;
+    this.#maxUnstoredMillis = Math.min(MAX_UNSTORED_MILLIS, 2 * this.#maxUnstoredMillis);
   }
 
   #deleteUnusedVectors() {

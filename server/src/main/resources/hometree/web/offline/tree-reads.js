@@ -16,14 +16,10 @@ import { applyEditsToEntries, applyQueuedEdits, canApplyToEntry } from "./edited
 import { openLocalView } from "./local-view.js";
 import { deliverEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
 import { isSecured } from "./outbox-store.js";
+import { extendSession } from "./session-coverage.js";
 import { findStoredFile } from "./stored-files.js";
-import {
-  FIRST_SYNC_LOCK,
-  SNAPSHOT_LOCK,
-  extendSession,
-  loadManifest,
-  syncTree,
-} from "./tree-sync.js";
+import { trackForegroundTask } from "./sync-priority.js";
+import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
 
 const TREE_OPERATIONS = ["list", "search", "stat"];
 const HEDGE_DELAY_MILLIS = 1500;
@@ -175,7 +171,7 @@ export async function useLocalView(action) {
   return navigator.locks.request(SNAPSHOT_LOCK, { mode: "shared" }, async () => {
     const manifest = await loadManifest();
     if (!manifest) throw new ApiError("unreachable", "this phone's copy of the tree was deleted");
-    return action(await openLocalView(manifest), manifest);
+    return trackForegroundTask(openLocalView(manifest).then((view) => action(view, manifest)));
   });
 }
 

@@ -1,6 +1,6 @@
 // Keeps the tree in IndexedDB. The object store "chunks" has the values of all parts and the inventory
 // of an unfinished sync; the manifest in "state" is the inventory of the last complete one.
-import { deleteValues, readKeys, readValues, runTransaction } from "./database.js";
+import { deleteValues, readValues, runTransaction } from "./database.js";
 import { getOwnPath, readOwnerPath } from "./pairing-owner.js";
 import { FORMAT, listStoredParts } from "./tree-delta.js";
 import { ValueCache, isIndexKey } from "./value-cache.js";
@@ -19,11 +19,16 @@ export const MANIFEST_KEY = "tree";
 /** Changes with the manifest, and is cheaper to read. */
 export const SYNC_TIME_KEY = "sync-millis";
 const INVENTORY_KEY = "inventory";
-/** Present from a check of the inventory until a read finds damage. */
+/** Present from a check of the inventory until damage is found. */
 const VERIFIED_KEY = "verified";
 
 const MAX_UNUSED_FRACTION = 0.5;
 const BATCH_PACKS = 4;
+/** A sync's write waits for the transaction that lists this many keys. */
+const BATCH_KEYS = 500;
+
+/** `isComplete` is false from the page's start, and from any damage, until a check finds every value. */
+export const storeState = { isComplete: false };
 
 /** @type {Set<string>} the deleted parts whose values packs may still have */
 const unusedPackedIds = new Set();
@@ -43,17 +48,25 @@ const store = {
     const text = JSON.stringify(inventory);
     await writeValues(values, (chunks) => chunks.put(text, INVENTORY_KEY));
   },
-  async reportDamage(key) {
-    await runTransaction("chunks", "readwrite", (chunks) => [
-      deleteValue(chunks, key),
-      chunks.delete(VERIFIED_KEY),
-    ]);
-  },
+  reportDamage,
 };
 
 export const valueCache = new ValueCache(store);
 
-/** Resolves to false after a read has found damage, or the browser has emptied the store. */
+/**
+ * Makes the next sync verify its inventory.
+ * @param {string} [key] of a damaged value, which then counts as missing
+ */
+export async function reportDamage(key) {
+  storeState.isComplete = false;
+  await runTransaction("chunks", "readwrite", (chunks) => [
+    key && deleteValue(chunks, key),
+    chunks.delete(VERIFIED_KEY),
+  ]);
+  storeState.isComplete = false; // A check may have ended in the meantime.
+}
+
+/** Resolves to false after damage was found, or the browser has emptied the store. */
 export async function isStoreVerified() {
   return (await readValues("chunks", VERIFIED_KEY)).length > 0;
 }
@@ -103,30 +116,36 @@ export async function readManifest(key = MANIFEST_KEY) {
  */
 export async function verifyInventory(inventory, retained) {
   // The deletions come first, because a full store refuses any other write.
-  if (retained) {
-    const keys = [...(await readKeys("chunks")), ...(await listPackedKeys())];
-    await deleteParts(await findUnusedParts(keys.filter(isValueKey).map(getPartId), retained));
-  }
+  if (retained)
+    await deleteParts(await findUnusedParts([...(await countStoredValues()).keys()], retained));
   // Damage that a read finds from now on removes the key again.
   await runTransaction("chunks", "readwrite", (chunks) => chunks.put("", VERIFIED_KEY));
-  const countsById = countValues([...(await readKeys("chunks")), ...(await listPackedKeys())]);
+  const countsById = await countStoredValues();
   for (const [key, part] of Object.entries(inventory.parts)) {
     if (
-      [part, ...(part.segments ?? [])].some(
-        ({ id, valueCount }) => countsById.get(id) !== valueCount,
-      )
+      [part, ...(part.segments ?? [])].some((each) => countsById.get(each.id) !== each.valueCount)
     )
       delete inventory.parts[key];
   }
 }
 
-/** @param {Iterable<string>} keys */
-function countValues(keys) {
+/** Resolves to the number of values of each stored part by its ID, without counting indexes. */
+export async function countStoredValues() {
+  // A concurrent rewrite moves values only out of packs, so this order misses none.
+  const keys = new Set(await listPackedKeys());
+  for (let range = IDBKeyRange.upperBound([], true), hasMore = true; hasMore;) {
+    const { result } = await runTransaction("chunks", "readonly", (chunks) =>
+      chunks.getAllKeys(range, BATCH_KEYS),
+    );
+    result.forEach((key) => keys.add(String(key)));
+    hasMore = result.length === BATCH_KEYS;
+    if (hasMore) range = IDBKeyRange.bound(result.at(-1), [], true, true);
+  }
   /** @type {Map<string, number>} */
   const countsById = new Map();
   for (const key of keys) {
-    if (isValueKey(key) && !isIndexKey(key))
-      countsById.set(getPartId(key), (countsById.get(getPartId(key)) ?? 0) + 1);
+    const id = getPartId(key);
+    if (isValueKey(key)) countsById.set(id, (countsById.get(id) ?? 0) + (isIndexKey(key) ? 0 : 1));
   }
   return countsById;
 }

@@ -1,13 +1,6 @@
 // Keeps the stored tree current. The manifest is replaced last and in one transaction, so the tree that
 // readers see is always one complete snapshot.
-import {
-  ApiError,
-  SESSION_HEADER,
-  getMemberPath,
-  hasErrorCode,
-  sendToDevice,
-  setSessionToken,
-} from "../core/api.js";
+import { ApiError, getMemberPath, setSessionToken } from "../core/api.js";
 import { liveState, notifyChange } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 import {
@@ -18,11 +11,14 @@ import {
   runTransaction,
   writeValue,
 } from "./database.js";
-import { IdleTimeout, startDownload } from "./download.js";
+import { IdleTimeout } from "./download.js";
 import { restoreSession, saveSession } from "./durable-session.js";
 import { clearPredecessors } from "./edit-predecessors.js";
 import { DELIVERY_LOCK, listDeliveredEdits, listReleasableEdits, releaseEdits } from "./outbox.js";
 import { OWNER_KEY, getOwnPath, readOwnerPath } from "./pairing-owner.js";
+import { extendSession, isForeignToken } from "./session-coverage.js";
+import { requestDelta } from "./sync-member.js";
+import { trackForegroundTask } from "./sync-priority.js";
 import { listStoredParts } from "./tree-delta.js";
 import { SYNC_LOCK, downloadSnapshot } from "./tree-download.js";
 import {
@@ -34,6 +30,7 @@ import {
   publishManifest,
   readInventory,
   readManifest,
+  storeState,
   valueCache,
   verifyInventory,
 } from "./tree-store.js";
@@ -44,8 +41,6 @@ export const FIRST_SYNC_LOCK = "first-sync";
 
 /** Shared by the readers of a snapshot, and exclusive while a replaced one is deleted. */
 export const SNAPSHOT_LOCK = "snapshot";
-
-const SESSION_TIMEOUT_MILLIS = 30_000;
 
 const DELETION_DELAY_MILLIS = 2000;
 const LOCK_RETRY_MILLIS = 100;
@@ -59,8 +54,8 @@ const idleTimeout = new IdleTimeout(4000);
 /** @type {{syncMillis: unknown, manifest: Promise<Manifest | null>} | null} */
 let cached = null;
 
-/** False after a start or a failure, either of which can follow a sync that left unused values. */
-let hasSynced = false;
+/** True from a sync that has found the storage full until one is published. */
+let lacksRoom = false;
 
 /** Resolves to null until a sync has completed. Another tab may have replaced the manifest. */
 export async function loadManifest() {
@@ -123,18 +118,7 @@ export async function syncTree() {
     try {
       await claimStoredData();
       previous = await loadManifest();
-      if (previous) {
-        const isForeign = await replaceSnapshot(previous).catch(
-          (error) => isForeignToken(error) || Promise.reject(error),
-        );
-        if (!isForeign) return;
-      }
-      await restoreSession();
-      await deleteManifest();
-      // The page shows newer states during the long first download, so a short second one follows.
-      const { inventory, values } = await stageSnapshot(null);
-      await valueCache.store.writeValues(values, inventory);
-      await navigator.locks.request(FIRST_SYNC_LOCK, () => replaceSnapshot(null));
+      await trackForegroundTask(storeSnapshot(previous));
     } catch (error) {
       notifyChange(); // Reports are live, and the listings may be so from now on.
       if (!isStorageFull(error)) throw error;
@@ -151,38 +135,36 @@ export async function syncTree() {
   });
 }
 
-/**
- * Makes the session cover `token`, which a kill may have kept from it. Rejects with
- * `replica_behind` if the selected member does not.
- * @param {string} token
- */
-export async function extendSession(token) {
-  const signal = AbortSignal.timeout(SESSION_TIMEOUT_MILLIS);
-  const query = { path: "/" };
-  await sendToDevice("GET", "stat", { query, signal, headers: { [SESSION_HEADER]: token } }).catch(
-    (error) => isForeignToken(error) || Promise.reject(error),
-  );
-  await sendToDevice("GET", "stat", { query, signal });
-}
-
-/**
- * The device rejects the snapshot's token if another household has taken over its address.
- * @param {unknown} error
- */
-function isForeignToken(error) {
-  return hasErrorCode(error, "invalid_request") && String(error).includes(SESSION_HEADER);
-}
-
-/** Resolves to whether the session has seen a change that no member has any more. */
-export async function isSessionLost() {
-  const signal = AbortSignal.timeout(SESSION_TIMEOUT_MILLIS);
-  // The stored tree may be newer than the session.
-  const token = (await loadManifest())?.coveringToken;
-  for (const headers of [undefined, ...(token ? [{ [SESSION_HEADER]: token }] : [])]) {
-    const response = await sendToDevice("GET", "offline/session", { headers, signal });
-    if ((await response.json()).lost) return true;
+/** @param {Manifest | null} previous */
+async function storeSnapshot(previous) {
+  if (previous) {
+    const isForeign = await retryWithRoom(() => replaceSnapshot(previous)).catch(
+      (error) => isForeignToken(error) || Promise.reject(error),
+    );
+    if (!isForeign) return;
   }
-  return false;
+  await restoreSession();
+  await deleteManifest();
+  await retryWithRoom(async () => {
+    // The page shows newer states during the long first download, so a short second one follows.
+    const { inventory, values } = await stageSnapshot(null);
+    await valueCache.store.writeValues(values, inventory);
+    await navigator.locks.request(FIRST_SYNC_LOCK, () => replaceSnapshot(null));
+  });
+}
+
+/**
+ * Repeats `sync` once if it finds the storage full before the unused values were deleted.
+ * @param {() => Promise<void>} sync
+ */
+async function retryWithRoom(sync) {
+  try {
+    await sync();
+  } catch (error) {
+    if (lacksRoom || !isStorageFull(error)) throw error;
+    lacksRoom = true;
+    await sync();
+  }
 }
 
 /** Replaces the stored tree with the selected member's, although that is older. */
@@ -194,21 +176,11 @@ export function acceptOlderTree() {
     await navigator.locks.request(DELIVERY_LOCK, () => setSessionToken(""));
     await saveSession();
     await clearPredecessors().catch(() => null); // A browser that denies storage has none.
-    if (manifest) await replaceWithOlderSnapshot(manifest);
+    if (!manifest) return;
+    await retryWithRoom(() => replaceSnapshot({ ...manifest, coveringToken: null })).catch(
+      (error) => (isStorageFull(error) ? deleteManifest() : Promise.reject(error)),
+    );
   });
-}
-
-/** @param {Manifest} manifest */
-async function replaceWithOlderSnapshot(manifest) {
-  const memberPath = getMemberPath();
-  try {
-    await replaceSnapshot({ ...manifest, coveringToken: null });
-  } catch (error) {
-    if (isStorageFull(error)) return deleteManifest();
-    // Without a session every member is ready, so the page may change its member at this moment.
-    if (getMemberPath() === memberPath) throw error;
-    await replaceWithOlderSnapshot(manifest);
-  }
 }
 
 /** Deletes the edits that have reached a second member since the snapshot included them. */
@@ -226,17 +198,25 @@ export async function releaseSecuredEdits() {
 
 /** @param {Manifest | null} previous */
 async function replaceSnapshot(previous) {
-  const { manifest, values, oldPartIds } = await stageSnapshot(previous);
+  const { manifest, values } = await stageSnapshot(previous);
   await publishManifest(manifest, values);
   cached = { syncMillis: manifest.syncMillis, manifest: Promise.resolve(manifest) };
   notifyChange();
-  hasSynced = true;
-  oldPartIds.forEach((id) => replacedPartIds.add(id));
-  deleteReplacedParts().catch(() => (hasSynced = false));
+  lacksRoom = false;
+  scheduleDeletion([]);
   if (manifest.includedSequences.length === 0) return;
   await navigator.locks.request(SNAPSHOT_LOCK, async () =>
     releaseEdits(await listReleasableEdits(manifest)),
   );
+}
+
+/**
+ * Deletes those of the parts `ids`, and of the replaced ones, that no inventory has.
+ * @param {Iterable<string>} ids
+ */
+export function scheduleDeletion(ids) {
+  for (const id of ids) replacedPartIds.add(id);
+  deleteReplacedParts().catch(() => (storeState.isComplete = false)); // The check finds them again.
 }
 
 /** Waits, so that the views show the new snapshot first. */
@@ -260,6 +240,7 @@ const deleteReplacedParts = coalesceCalls(async () => {
 /**
  * Rejects with `replica_behind` if the device lacks a change that `previous` or the session has.
  * @param {Manifest | null} previous
+ * @returns {Promise<{inventory: Inventory, manifest: Manifest, values: Map<string, StoredValue>}>}
  */
 async function stageSnapshot(previous) {
   const [inventory, isVerified, deliveredEdits] = await Promise.all([
@@ -268,16 +249,22 @@ async function stageSnapshot(previous) {
     listDeliveredEdits(),
   ]);
   const inventories = previous ? [inventory, previous] : [inventory];
-  if (!hasSynced || !isVerified) {
+  // Otherwise store-check.js looks for missing and unused values after the sync.
+  if (!isVerified || lacksRoom || Object.keys(inventory.parts).length === 0) {
     await deleteValues("state", [LISTINGS_MANIFEST_KEY]);
     await navigator.locks.request(SNAPSHOT_LOCK, () => verifyInventory(inventory, inventories));
   }
-  hasSynced = false;
-  const oldPartIds = inventories.flatMap(listStoredParts).map(({ id }) => id);
-  const { manifest, values } = await idleTimeout.runDownload((maxIdleMillis) =>
-    downloadSnapshot(inventory, deliveredEdits, previous?.coveringToken ?? null, (body) =>
-      startDownload("offline/delta", { body }, maxIdleMillis),
-    ),
-  );
-  return { inventory, manifest, values, oldPartIds };
+  inventories.flatMap(listStoredParts).forEach(({ id }) => replacedPartIds.add(id));
+  const memberPath = getMemberPath();
+  try {
+    const snapshot = await idleTimeout.runDownload((maxIdleMillis) =>
+      downloadSnapshot(inventory, deliveredEdits, previous?.coveringToken ?? null, (body) =>
+        requestDelta(body, maxIdleMillis),
+      ),
+    );
+    return { inventory, ...snapshot };
+  } catch (error) {
+    if (getMemberPath() === memberPath) throw error;
+    return stageSnapshot(previous);
+  }
 }

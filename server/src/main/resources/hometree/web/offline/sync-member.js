@@ -1,0 +1,111 @@
+// Sends the requests of a sync, and leaves a member that does not answer them for one that does. A
+// device that has just started answers its status long before it can answer a sync.
+/** @import { DownloadState } from "./download.js" */
+import {
+  ApiError,
+  SESSION_HEADER,
+  buildUrl,
+  getMemberPath,
+  getSessionToken,
+  setMemberPath,
+} from "../core/api.js";
+import { iterateFrames } from "./delta-frames.js";
+import { startDownload } from "./download.js";
+import { listMemberPaths } from "./member-store.js";
+import { getOwnPath } from "./pairing-owner.js";
+import { readManifest } from "./tree-store.js";
+
+/** In localStorage, the path of the member that has answered the last sync. */
+const MEMBER_KEY = `member:${getOwnPath()}`;
+/** A device can send these frames before it has derived any block. */
+const PREAMBLE_KEYS = ["header", "context", "folding"];
+/** These failures are not the member's own, or make the status select another member. */
+const UNRELATED_ERROR_CODES = ["invalid_request", "replica_behind", "unauthorized", "unreachable"];
+const FAILOVER_TIMEOUT_MILLIS = 2000;
+
+const { promise, resolve: reportRequest } = Promise.withResolvers();
+/** Resolves when this page first requests a sync. */
+export const firstRequest = promise;
+
+let isReceiving = false;
+let search = new AbortController();
+
+/** Returns whether a sync is running, and the selected member is answering it. */
+export function isSyncReceiving() {
+  return isReceiving;
+}
+
+/** Selects the member that has answered the last sync, because the paired device may still be off. */
+export function restoreSyncMember() {
+  if (navigator.serviceWorker?.controller) setMemberPath(localStorage[MEMBER_KEY] ?? "");
+}
+
+/**
+ * As `startDownload`. If the member changes, the request or its body rejects.
+ * @param {string} body of a request to `offline/delta`
+ * @param {number} maxIdleMillis
+ */
+export async function requestDelta(body, maxIdleMillis) {
+  reportRequest(null);
+  try {
+    return await startDownload("offline/delta", { body }, maxIdleMillis, handleDownloadState);
+  } catch (error) {
+    if (error instanceof ApiError && !UNRELATED_ERROR_CODES.includes(error.code))
+      await selectOtherMember(AbortSignal.timeout(FAILOVER_TIMEOUT_MILLIS));
+    throw error;
+  }
+}
+
+/**
+ * The silent request stays open, and the first member that answers continues the sync.
+ * @param {DownloadState} state
+ */
+function handleDownloadState(state) {
+  isReceiving = state === "receiving";
+  search.abort();
+  if (state === "silent") selectOtherMember((search = new AbortController()).signal);
+  if (isReceiving) storeSyncMember();
+}
+
+function storeSyncMember() {
+  try {
+    localStorage[MEMBER_KEY] = getMemberPath();
+  } catch {
+    // With full or denied storage, the next start begins with the paired device.
+  }
+}
+
+/** @param {AbortSignal} signal */
+async function selectOtherMember(signal) {
+  const paths = await listMemberPaths().catch(() => []);
+  const probes = new AbortController();
+  const path = await Promise.any(
+    paths
+      .filter((each) => each !== getMemberPath())
+      .map((each) => probeSync(each, AbortSignal.any([signal, probes.signal])).then(() => each)),
+  ).catch(() => null);
+  probes.abort();
+  if (path !== null && !signal.aborted) setMemberPath(path);
+}
+
+/**
+ * Resolves once the member `path` sends the first part that the stored tree lacks, or says that
+ * there is none. Rejects if it refuses or fails. Stores nothing, not even its session token.
+ * @param {string} path
+ * @param {AbortSignal} signal
+ */
+export async function probeSync(path, signal) {
+  const manifest = await readManifest();
+  const parts = Object.entries(manifest?.parts ?? {}).map(([key, part]) => `${key} ${part.digest}`);
+  const response = await fetch(buildUrl("offline/delta", {}, path), {
+    method: "POST",
+    headers: { [SESSION_HEADER]: getSessionToken() ?? "" },
+    body: JSON.stringify({ vectors: [], parts, token: manifest?.coveringToken ?? undefined }),
+    signal,
+  });
+  if (response.ok && response.body) {
+    for await (const reader of iterateFrames(response.body))
+      if (!PREAMBLE_KEYS.includes(reader.readString())) return;
+  }
+  throw new Error(`offline/delta has returned status ${response.status} and no part`);
+}
