@@ -3,7 +3,7 @@
 import { deleteValues, readValues, runTransaction } from "./database.js";
 import { getOwnPath, readOwnerPath } from "./pairing-owner.js";
 import { FORMAT, listStoredParts } from "./tree-delta.js";
-import { ValueCache, isIndexKey } from "./value-cache.js";
+import { PAGES_MARKER, ValueCache, formatPageKey, isIndexKey } from "./value-cache.js";
 import {
   compactPacks,
   deleteValue,
@@ -24,8 +24,8 @@ const VERIFIED_KEY = "verified";
 
 const MAX_UNUSED_FRACTION = 0.5;
 const BATCH_PACKS = 4;
-/** A sync's write waits for the transaction that lists this many keys. */
-const BATCH_KEYS = 500;
+/** A sync's write waits for the transaction that lists the keys of this many ranges. */
+const BATCH_RANGES = 128;
 
 /** `isComplete` is false from the page's start, and from any damage, until a check finds every value. */
 export const storeState = { isComplete: false };
@@ -133,13 +133,12 @@ export async function verifyInventory(inventory, retained) {
 export async function countStoredValues() {
   // A concurrent rewrite moves values only out of packs, so this order misses none.
   const keys = new Set(await listPackedKeys());
-  for (let range = IDBKeyRange.upperBound([], true), hasMore = true; hasMore;) {
-    const { result } = await runTransaction("chunks", "readonly", (chunks) =>
-      chunks.getAllKeys(range, BATCH_KEYS),
+  for (const ranges = listRangesWithoutPages(keys); ranges.length > 0;) {
+    const batch = ranges.splice(0, BATCH_RANGES);
+    const requests = await runTransaction("chunks", "readonly", (chunks) =>
+      batch.map((range) => chunks.getAllKeys(range)),
     );
-    result.forEach((key) => keys.add(String(key)));
-    hasMore = result.length === BATCH_KEYS;
-    if (hasMore) range = IDBKeyRange.bound(result.at(-1), [], true, true);
+    for (const { result } of requests) result.forEach((key) => keys.add(String(key)));
   }
   /** @type {Map<string, number>} */
   const countsById = new Map();
@@ -148,6 +147,20 @@ export async function countStoredValues() {
     if (isValueKey(key)) countsById.set(id, (countsById.get(id) ?? 0) + (isIndexKey(key) ? 0 : 1));
   }
   return countsById;
+}
+
+/**
+ * Returns ranges with all keys that are strings, except those of pages: listing a key reads its
+ * value, and the pages are half of a large store.
+ * @param {Set<string>} packedKeys
+ */
+function listRangesWithoutPages(packedKeys) {
+  const markers = [...packedKeys].filter((key) => key.endsWith(`.${PAGES_MARKER}`)).sort();
+  // The keys of a segment's pages lie between that of page 0 and that of their marker.
+  const ends = markers.map((key) => formatPageKey({ id: getPartId(key), valueCount: 0 }, 0));
+  return ["", ...markers].map((start, index) =>
+    IDBKeyRange.bound(start, ends[index] ?? [], true, true),
+  );
 }
 
 /** @param {string} key */
