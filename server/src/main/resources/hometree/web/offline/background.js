@@ -29,7 +29,7 @@ import { isStoreVerified, storeState } from "./tree-store.js";
 import { loadManifest, peekManifest, releaseSecuredEdits, syncTree } from "./tree-sync.js";
 
 /** Another tab may be syncing. */
-const MAX_START_DELAY_MILLIS = 700;
+const MAX_START_DELAY_MILLIS = 1500;
 const RETRY_DELAY_MILLIS = 3000;
 const REPORT_DELAY_MILLIS = 400;
 const FILE_CHECK_INTERVAL_MILLIS = 10_000;

@@ -9,6 +9,7 @@ import {
   getSessionToken,
   setMemberPath,
 } from "../core/api.js";
+import { liveState, subscribe } from "../core/live.js";
 import { iterateFrames } from "./delta-frames.js";
 import { startDownload } from "./download.js";
 import { listMemberPaths } from "./member-store.js";
@@ -27,8 +28,15 @@ const { promise, resolve: reportRequest } = Promise.withResolvers();
 /** Resolves when this page first requests a sync. */
 export const firstRequest = promise;
 
+/** The member that has answered the last sync, and the tokens of the trees before and after that. */
+let coverage = /** @type {{path: string, tokens: (string | null)[]} | null} */ (null);
+let lastAnswer = /** @type {Promise<unknown> | null} */ (null);
 let isReceiving = false;
 let search = new AbortController();
+
+// A member may be restored while it is unreachable, or while the page is hidden.
+subscribe("status", () => liveState.errorCode && (coverage = null));
+document.addEventListener("visibilitychange", () => (coverage = null));
 
 /** Returns whether a sync is running, and the selected member is answering it. */
 export function isSyncReceiving() {
@@ -43,17 +51,36 @@ export function restoreSyncMember() {
 /**
  * As `startDownload`. If the member changes, the request or its body rejects.
  * @param {string} body of a request to `offline/delta`
+ * @param {string | null} token of the stored tree, as in `body`
  * @param {number} maxIdleMillis
  */
-export async function requestDelta(body, maxIdleMillis) {
+export async function requestDelta(body, token, maxIdleMillis) {
   reportRequest(null);
+  const path = getMemberPath();
+  const request = startDownload("offline/delta", { body }, maxIdleMillis, handleDownloadState);
+  lastAnswer = request.then(
+    ({ headers }) => (coverage = { path, tokens: [token, headers.get(SESSION_HEADER)] }),
+    () => (coverage = null),
+  );
   try {
-    return await startDownload("offline/delta", { body }, maxIdleMillis, handleDownloadState);
+    return await request;
   } catch (error) {
     if (error instanceof ApiError && !UNRELATED_ERROR_CODES.includes(error.code))
       await selectOtherMember(AbortSignal.timeout(FAILOVER_TIMEOUT_MILLIS));
     throw error;
   }
+}
+
+/**
+ * Resolves to whether the selected member is known to have all of a stored tree, which the session
+ * may not cover. Waits for the answer to a running sync if that decides it.
+ * @param {Manifest} manifest
+ */
+export async function confirmCoverage({ coveringToken }) {
+  const isCovered = () =>
+    coverage?.path === getMemberPath() && coverage.tokens.includes(coveringToken);
+  if (!isCovered()) await lastAnswer;
+  return isCovered();
 }
 
 /**

@@ -11,6 +11,7 @@ import { appendEdits } from "./outbox-append.js";
 import { answerPinRequest } from "./pin-store.js";
 import {
   createOfflineError,
+  estimateListingMillis,
   readBeforeFirstSync,
   readLocally,
   readOnline,
@@ -20,6 +21,8 @@ import { peekManifest, syncTree } from "./tree-sync.js";
 
 /** On a foreign network the first status request hangs, and the page must not wait for it. */
 const FIRST_STATUS_TIMEOUT_MILLIS = 150;
+/** A slow phone needs longer for that request, but then also for a listing of its own. */
+const FIRST_STATUS_LISTING_FRACTION = 0.3;
 /**
  * The phone may have a file whose owner the device cannot reach, a newer tree than the device, or a
  * pairing that the device has lost in a restore.
@@ -35,7 +38,15 @@ let firstStatus = /** @type {Promise<unknown> | null} */ (null);
 export async function routeRequest(method, operation, options) {
   if (operation === "status") {
     const response = probeDevice(options);
-    firstStatus ??= Promise.race([response.catch(() => null), sleep(FIRST_STATUS_TIMEOUT_MILLIS)]);
+    firstStatus ??= Promise.race([
+      response.catch(() => null),
+      sleep(
+        Math.max(
+          FIRST_STATUS_TIMEOUT_MILLIS,
+          FIRST_STATUS_LISTING_FRACTION * estimateListingMillis(),
+        ),
+      ),
+    ]);
     return response;
   }
   if (operation === "pins")

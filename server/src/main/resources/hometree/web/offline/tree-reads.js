@@ -4,6 +4,7 @@
 import {
   ApiError,
   SESSION_HEADER,
+  getMemberPath,
   getSessionToken,
   hasErrorCode,
   sendToDevice,
@@ -18,11 +19,23 @@ import { deliverEdits, isPending, readEdits, selectLaterEdits } from "./outbox.j
 import { isSecured } from "./outbox-store.js";
 import { extendSession } from "./session-coverage.js";
 import { findStoredFile } from "./stored-files.js";
+import { confirmCoverage } from "./sync-member.js";
 import { trackForegroundTask } from "./sync-priority.js";
 import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
 
 const TREE_OPERATIONS = ["list", "search", "stat"];
 const HEDGE_DELAY_MILLIS = 1500;
+const MAX_ESTIMATE_MILLIS = 8000;
+/** A large folder's first listing from the snapshot takes this many times as long as the page's start. */
+const FIRST_LISTING_FACTOR = 2;
+
+let listingMillis = /** @type {number | null} */ (null);
+
+/** Returns how long a listing from the snapshot may take on this phone. */
+export function estimateListingMillis() {
+  listingMillis ??= FIRST_LISTING_FACTOR * performance.now();
+  return Math.min(listingMillis, MAX_ESTIMATE_MILLIS);
+}
 
 /**
  * Resolves to null if a snapshot has been stored in the meantime.
@@ -90,31 +103,51 @@ export async function readOnline(manifest, operation, options) {
   if (!TREE_OPERATIONS.includes(operation)) return sendToDevice("GET", operation, options);
   const request = new AbortController();
   const signal = AbortSignal.any([request.signal, options.signal ?? request.signal]);
-  const answer = readFromDevice(manifest, operation, { ...options, signal });
-  const readStored = async () => {
-    await sleep(HEDGE_DELAY_MILLIS);
-    const stored = signal.aborted ? null : await readLocally(operation, options).catch(() => null);
-    return stored ? Response.json(copyAvailability(null, await stored.json())) : answer;
+  let storedJson = /** @type {Promise<EntryPage | Details | null> | null} */ (null);
+  const read = {
+    operation,
+    options: { ...options, signal },
+    deadline: sleep(estimateListingMillis()),
+    /** @param {EntryPage | Details | null} deviceJson */
+    async readStored(deviceJson) {
+      const json = await (storedJson ??= readLocally(operation, options).then(
+        (response) => response.json(),
+        () => null,
+      ));
+      if (!json) storedJson = null;
+      return json && Response.json(copyAvailability(deviceJson, json));
+    },
   };
-  return Promise.race([answer, readStored()]).finally(() => request.abort());
+  const answer = readFromDevice(manifest, read);
+  const readHedged = async () => {
+    await Promise.all([sleep(HEDGE_DELAY_MILLIS), read.deadline]);
+    return (signal.aborted ? null : await read.readStored(null)) ?? answer;
+  };
+  return Promise.race([answer, readHedged()]).finally(() => request.abort());
 }
 
 /**
- * Uses the device's answer if it is of the stored snapshot. If the device is ahead, the snapshot
- * answers, or else the device's answer waits for a sync.
+ * Uses the device's answer if it is of the stored snapshot, or of a later state once a sync has
+ * stored that. If that takes longer than a listing from the snapshot, the snapshot answers.
  * @param {Manifest} manifest
- * @param {string} operation
- * @param {RequestOptions} options
+ * @param {object} read
+ * @param {string} read.operation
+ * @param {RequestOptions} read.options
+ * @param {Promise<unknown>} read.deadline ends the wait for a sync, if the snapshot can answer
+ * @param {(deviceJson: EntryPage | Details | null) => Promise<Response | null>} read.readStored
  */
-async function readFromDevice(manifest, operation, options) {
+async function readFromDevice(manifest, { operation, options, deadline, readStored }) {
   const edits = selectLaterEdits(await readEdits(), manifest);
   // The device's matches lack the edits that it has not received.
   if (operation === "search" && edits.length > 0) {
-    const stored = await readLocally(operation, options).catch(() => null);
-    if (stored) return Response.json(copyAvailability(null, await stored.json()));
+    const stored = await readStored(null);
+    if (stored) return stored;
     // A device that refuses writes still answers reads, and the background task reports the failure.
     await deliverEdits().catch(() => null);
   }
+  const timeout = deadline.then(() => false);
+  const canWait = edits.length === 0 && (await Promise.race([confirmCoverage(manifest), timeout]));
+  const memberPath = getMemberPath();
   let response;
   try {
     response = await sendToDevice("GET", operation, options);
@@ -125,8 +158,14 @@ async function readFromDevice(manifest, operation, options) {
   const json = await readBody(response);
   const isCovered = response.headers.get(SESSION_HEADER) === manifest.sessionToken;
   if (operation !== "search" && (!isCovered || edits.length > 0)) {
-    const stored = await readLocally(operation, options).catch(() => null);
-    if (stored) return Response.json(copyAvailability(json, await stored.json()));
+    const syncAnswer = () =>
+      syncTree().then(
+        () => getMemberPath() === memberPath,
+        () => false,
+      );
+    if (canWait && (await Promise.race([syncAnswer(), timeout]))) return Response.json(json);
+    const stored = await readStored(json);
+    if (stored) return stored;
   }
   try {
     if (!isCovered) await syncTree();
@@ -144,7 +183,12 @@ async function readFromDevice(manifest, operation, options) {
  */
 export function readLocally(operation, { query = {}, headers }) {
   return useLocalView(async (view, manifest) => {
-    if (operation === "list") return Response.json(await view.listPage(query));
+    if (operation === "list") {
+      const startMillis = performance.now();
+      const page = await view.listPage(query);
+      listingMillis = performance.now() - startMillis;
+      return Response.json(page);
+    }
     if (operation === "search") return Response.json(await view.searchPage(query));
     if (!["stat", "content", "thumbnail"].includes(operation)) throw createOfflineError(manifest);
     if (operation === "stat") return Response.json(await view.loadDetails(query));

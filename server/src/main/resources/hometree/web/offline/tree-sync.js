@@ -255,11 +255,11 @@ async function stageSnapshot(previous) {
     await navigator.locks.request(SNAPSHOT_LOCK, () => verifyInventory(inventory, inventories));
   }
   inventories.flatMap(listStoredParts).forEach(({ id }) => replacedPartIds.add(id));
-  const memberPath = getMemberPath();
+  const [memberPath, token] = [getMemberPath(), previous?.coveringToken ?? null];
   try {
     const snapshot = await idleTimeout.runDownload((maxIdleMillis) =>
-      downloadSnapshot(inventory, deliveredEdits, previous?.coveringToken ?? null, (body) =>
-        requestDelta(body, maxIdleMillis),
+      downloadSnapshot(inventory, deliveredEdits, token, (body) =>
+        requestDelta(body, token, maxIdleMillis),
       ),
     );
     return { inventory, ...snapshot };
