@@ -251,11 +251,15 @@ export class StoredTree {
   }
 
   #loadHierarchy() {
-    const loadBlocks = () =>
-      this.mapBlocks(async (block, { firstRow }) => {
-        const parents = await Promise.all(block.segments.map((each) => this.#loadParentRuns(each)));
-        return { block, firstRow, parents };
-      });
+    // All values are retained anyway, and requested together they share one transaction.
+    const loadBlock = async (/** @type {BlockRange} */ { part, firstRow }) => {
+      const [block, parents] = await Promise.all([
+        this.#loadBlock({ part }),
+        Promise.all((part.segments ?? []).map((each) => this.#loadParentRuns(each))),
+      ]);
+      return { block, firstRow, parents };
+    };
+    const loadBlocks = () => Promise.all(this.ranges.map(loadBlock));
     return memoizeResult(this.#hierarchy, null, async () => new Hierarchy(await loadBlocks()));
   }
 

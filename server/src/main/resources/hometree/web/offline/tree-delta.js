@@ -18,8 +18,9 @@ import { finishLargeSync, startLargeSync } from "./sync-priority.js";
 export const FORMAT = 6;
 const MIN_LARGE_FRAME_COUNT = 32;
 const MAX_UNSTORED_BYTES = 4 << 20;
-/** A short visit must store something, so the interval between writes starts short and doubles. */
-const [MIN_UNSTORED_MILLIS, MAX_UNSTORED_MILLIS] = [500, 1500];
+const MAX_UNSTORED_MILLIS = 1500;
+/** For the first write of a large sync, so that a short visit stores something. */
+const FIRST_WRITE_MILLIS = 200;
 /** A shorter last segment is fetched again with the next change, which merges the two. */
 const MIN_RETAINED_ROWS = 256;
 /** Blocks change together, so limits by key keep one sync from merging all of them. */
@@ -67,7 +68,7 @@ class StagedDelta {
   #unstoredValues = new Map();
   #unstoredBytes = 0;
   #lastWrite = { millis: performance.now(), completion: Promise.resolve() };
-  #maxUnstoredMillis = MIN_UNSTORED_MILLIS;
+  #maxUnstoredMillis = MAX_UNSTORED_MILLIS;
   #vectorId = createPartId();
   #isComplete = true;
   /** Whether the response has only the rows of new blocks; see the device's `EarlyRows`. */
@@ -119,7 +120,7 @@ class StagedDelta {
         progress.totalCount = hasTrailer
           ? progress.storedCount
           : Math.max(header.expected_keys.length, frameCount);
-        const isDue = !hasTrailer && this.#getRemainingMillis() < 0;
+        const isDue = !hasTrailer && this.#unstoredBytes > 0 && this.#getRemainingMillis() < 0;
         if (isDue || this.#unstoredBytes > MAX_UNSTORED_BYTES) await this.#startWrite();
       }
       if (!header || !hasTrailer) throw new Error("The device's list of files has ended early.");
@@ -139,7 +140,10 @@ class StagedDelta {
     if (header.format !== FORMAT)
       throw new Error("The device has another version of this page. Close it and open it again.");
     this.isPartial = Boolean(header.partial);
-    if (this.isPartial || header.expected_keys.length >= MIN_LARGE_FRAME_COUNT) startLargeSync();
+    if (this.isPartial || header.expected_keys.length >= MIN_LARGE_FRAME_COUNT) {
+      startLargeSync();
+      this.#maxUnstoredMillis = FIRST_WRITE_MILLIS;
+    }
     // These reads share a transaction, and overlap with the download.
     for (const key of header.expected_keys) this.#loadPrevious(key).catch(() => null); // The frame's own read reports it.
     this.#lastWrite.millis = performance.now();
@@ -269,7 +273,7 @@ class StagedDelta {
     this.#lastWrite = { millis: performance.now(), completion };
     this.#unstoredValues = new Map();
     this.#unstoredBytes = 0;
-    this.#maxUnstoredMillis = Math.min(MAX_UNSTORED_MILLIS, 2 * this.#maxUnstoredMillis);
+    this.#maxUnstoredMillis = MAX_UNSTORED_MILLIS;
   }
 
   #deleteUnusedVectors() {
