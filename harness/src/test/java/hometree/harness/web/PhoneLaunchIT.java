@@ -88,6 +88,26 @@ class PhoneLaunchIT extends PairedPhoneFixture {
     browser.waitForExactTexts(".entry-name", "ticket.txt");
   }
 
+  @Test
+  void deviceListingAppearsOnlyOnceASyncHasStoredIt() throws IOException {
+    relaunchWithNewFile(
+        """
+        const send = fetch;
+        const release = new Promise((resolve) => (window.releaseSync = resolve));
+        window.fetch = async (url, options) => {
+          if (url !== "v1/offline/delta") return send(url, options);
+          const response = await send(url, options);
+          const bytes = new Uint8Array(await response.arrayBuffer());
+          const start = (stream) => release.then(() => (stream.enqueue(bytes), stream.close()));
+          return new Response(new ReadableStream({ start }), response);
+        };
+        """);
+
+    browser.waitForExactTexts(".entry-name", "trip");
+    browser.evaluateScript("return releaseSync() ?? true");
+    browser.waitForExactTexts(".entry-name", "trip", "new.txt");
+  }
+
   private void relaunchWithNewFile(String script) throws IOException {
     reloadOffline();
     browser.openPath(VOLUME);

@@ -36,6 +36,8 @@ const FILE_CHECK_INTERVAL_MILLIS = 10_000;
 const PIN_RETRY_DELAY_MILLIS = 30_000;
 
 export const phoneState = {
+  /** False until the outbox has been read. */
+  isLoaded: false,
   manifest: /** @type {Manifest | null} */ (null),
   pendingCount: 0,
   refusedCount: 0,
@@ -57,7 +59,8 @@ let lastPinSync = { key: "", millis: 0, pinCount: -1 };
 
 /** Returns whether the stored tree is complete, and has all that the selected member has reported. */
 export function isTreeCurrent() {
-  return storeState.isComplete && phoneState.manifest?.sessionToken === getSessionToken();
+  const { isLoaded, manifest } = phoneState;
+  return isLoaded && storeState.isComplete && manifest?.sessionToken === getSessionToken();
 }
 
 /** Returns whether the browser's storage, which is full or denied, takes no tree. */
@@ -151,6 +154,7 @@ async function refreshState() {
   phoneState.pendingCount = edits.filter(isPending).length;
   phoneState.refusedCount = edits.filter((edit) => edit.error).length;
   const manifest = (phoneState.manifest = await loadManifest());
+  phoneState.isLoaded = true;
   liveState.hasStoredTree = manifest !== null;
   const { status } = liveState;
   document.body.classList.toggle("read-only", Boolean(status?.read_only ?? manifest?.isReadOnly));
