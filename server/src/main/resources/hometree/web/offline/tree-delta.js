@@ -10,6 +10,7 @@ import { decodeText } from "./byte-reader.js";
 import { iterateFrames } from "./delta-frames.js";
 import { splitSegment } from "./row-segment.js";
 import { mergeSlots } from "./slot-merge.js";
+import { StagedValues } from "./staged-values.js";
 import { countSlots } from "./stored-block.js";
 import { mixHash, packSections, viewSection } from "./stored-value.js";
 import { finishLargeSync, startLargeSync } from "./sync-priority.js";
@@ -17,8 +18,6 @@ import { finishLargeSync, startLargeSync } from "./sync-priority.js";
 /** That of the device's `DeltaStream`, and of the stored values. */
 export const FORMAT = 6;
 const MIN_LARGE_FRAME_COUNT = 32;
-const MAX_UNSTORED_BYTES = 4 << 20;
-const MAX_UNSTORED_MILLIS = 1500;
 /** For the first write of a large sync, so that a short visit stores something. */
 const FIRST_WRITE_MILLIS = 200;
 /** A shorter last segment is fetched again with the next change, which merges the two. */
@@ -64,11 +63,10 @@ class StagedDelta {
   #inventory;
   /** @type {Map<string, StoredSegment[]>} by key, the segments that the response adds to */
   #baseSegments = new Map();
-  /** @type {Map<string, StoredValue>} */
-  #unstoredValues = new Map();
-  #unstoredBytes = 0;
-  #lastWrite = { millis: performance.now(), completion: Promise.resolve() };
-  #maxUnstoredMillis = MAX_UNSTORED_MILLIS;
+  #staged = new StagedValues((values) => {
+    this.#deleteUnusedVectors();
+    return this.#cache.store.writeValues(values, this.#inventory);
+  });
   #vectorId = createPartId();
   #isComplete = true;
   /** Whether the response has only the rows of new blocks; see the device's `EarlyRows`. */
@@ -106,10 +104,11 @@ class StagedDelta {
    * @param {{storedCount: number, totalCount: number}} progress
    */
   async applyResponse(body, progress) {
+    const staged = this.#staged;
     let header = /** @type {DeltaHeader | null} */ (null);
     let [frameCount, hasTrailer, isFinished] = [0, false, false];
     try {
-      for await (const reader of iterateFrames(body, (read) => this.#storeDuringStall(read))) {
+      for await (const reader of iterateFrames(body, (read) => staged.writeDuringStall(read))) {
         const [key, digest] = [reader.readString(), reader.readString()];
         hasTrailer = key === "trailer";
         if (!header) header = this.#applyHeader(readJson(reader));
@@ -120,19 +119,18 @@ class StagedDelta {
         progress.totalCount = hasTrailer
           ? progress.storedCount
           : Math.max(header.expected_keys.length, frameCount);
-        const isDue = !hasTrailer && this.#unstoredBytes > 0 && this.#getRemainingMillis() < 0;
-        if (isDue || this.#unstoredBytes > MAX_UNSTORED_BYTES) await this.#startWrite();
+        if (!hasTrailer) await staged.writeIfDue();
       }
       if (!header || !hasTrailer) throw new Error("The device's list of files has ended early.");
       // An entry that has left a limited phone's folders must not stay in a segment.
       if (header.scoped) this.#discardParts((part) => part.hasRemovedRows);
       isFinished = this.#isComplete && !this.isPartial;
     } finally {
-      if (header && !isFinished) await this.#startWrite();
-      await this.#lastWrite.completion;
+      if (header && !isFinished) await staged.startWrite();
+      await staged.completion;
     }
     this.#deleteUnusedVectors();
-    return isFinished ? { header, values: this.#unstoredValues } : null;
+    return isFinished ? { header, values: staged.values } : null;
   }
 
   /** @param {DeltaHeader} header */
@@ -140,13 +138,11 @@ class StagedDelta {
     if (header.format !== FORMAT)
       throw new Error("The device has another version of this page. Close it and open it again.");
     this.isPartial = Boolean(header.partial);
-    if (this.isPartial || header.expected_keys.length >= MIN_LARGE_FRAME_COUNT) {
-      startLargeSync();
-      this.#maxUnstoredMillis = FIRST_WRITE_MILLIS;
-    }
+    const isLarge = this.isPartial || header.expected_keys.length >= MIN_LARGE_FRAME_COUNT;
+    if (isLarge) startLargeSync();
     // These reads share a transaction, and overlap with the download.
     for (const key of header.expected_keys) this.#loadPrevious(key).catch(() => null); // The frame's own read reports it.
-    this.#lastWrite.millis = performance.now();
+    this.#staged.scheduleWrite(isLarge ? FIRST_WRITE_MILLIS : undefined);
     return header;
   }
 
@@ -241,39 +237,8 @@ class StagedDelta {
   #stagePart(valuesByName) {
     const id = createPartId();
     const values = this.#cache.packPart(id, valuesByName);
-    for (const [key, value] of values) {
-      this.#unstoredValues.set(key, value);
-      this.#unstoredBytes += value.byteLength;
-    }
+    this.#staged.addValues(values);
     return { id, valueCount: values.size };
-  }
-
-  /** Returns the time until the next write is due. */
-  #getRemainingMillis() {
-    return this.#lastWrite.millis + this.#maxUnstoredMillis - performance.now();
-  }
-
-  /** @param {Promise<unknown>} read of the response's next bytes */
-  async #storeDuringStall(read) {
-    const isDue = await new Promise((resolve) => {
-      if (this.#unstoredBytes === 0) return resolve(false);
-      const timer = setTimeout(resolve, this.#getRemainingMillis(), true);
-      const cancelTimer = () => resolve(clearTimeout(timer));
-      read.then(cancelTimer, cancelTimer);
-    });
-    if (isDue) await this.#startWrite();
-  }
-
-  /** Waits for the previous write, so that decoding overlaps with only one. */
-  async #startWrite() {
-    await this.#lastWrite.completion;
-    this.#deleteUnusedVectors();
-    const completion = this.#cache.store.writeValues(this.#unstoredValues, this.#inventory);
-    completion.catch(() => null); // The next wait reports it.
-    this.#lastWrite = { millis: performance.now(), completion };
-    this.#unstoredValues = new Map();
-    this.#unstoredBytes = 0;
-    this.#maxUnstoredMillis = MAX_UNSTORED_MILLIS;
   }
 
   #deleteUnusedVectors() {
