@@ -3,6 +3,7 @@
 /** @import { NameCursor } from "./name-cursor.js" */
 /** @import { ValueCache } from "./value-cache.js" */
 import { foldCase } from "../core/paths.js";
+import { ClusterFolder } from "./cluster-folding.js";
 import { memoizeResult } from "./memoize.js";
 
 /** A photo and a video with one stem may be a Live Photo. */
@@ -54,13 +55,14 @@ export function loadNameKeys(cache, part) {
   );
 }
 
-/** Holds the forms of one name at a time. A name in ASCII needs no allocation. */
+/** Holds the forms of one name at a time. A stored name needs no allocation. */
 export class NameKeys {
   #foldingTable;
-  /** The first `#foldedLength` bytes are the folded name, and zeros fill its last word. */
+  /** The first `#foldedLength` bytes are the folded name. */
   #folded = new Uint8Array(256);
   #foldedWords = new Int32Array(this.#folded.buffer);
   #foldedLength = 0;
+  #clusters = new ClusterFolder((folded) => this.#simplifyText(folded));
   #key = new Uint8Array(0);
   /** The first `searchLength` bytes are the search form of the loaded name. */
   searchForm = this.#folded;
@@ -78,7 +80,6 @@ export class NameKeys {
     const simplified = this.#simplifyText(folded);
     const bytes = encoder.encode(folded);
     this.#reserveBytes(bytes.length);
-    this.#foldedWords[bytes.length >> 2] = 0;
     this.#folded.set(bytes);
     this.#foldedLength = this.searchLength = bytes.length;
     this.searchForm = this.#folded;
@@ -91,7 +92,6 @@ export class NameKeys {
   #loadAscii(folded) {
     const { length } = folded;
     this.#reserveBytes(length);
-    this.#foldedWords[length >> 2] = 0;
     for (let index = 0; index < length; index++) this.#folded[index] = folded.charCodeAt(index);
     this.searchForm = this.#folded;
     this.#foldedLength = this.searchLength = length;
@@ -110,9 +110,19 @@ export class NameKeys {
   loadName(cursor) {
     const { length } = cursor;
     this.#reserveBytes(length);
-    if (cursor.foldAscii(this.#foldedWords, 0) < 0) return this.loadText(cursor.getName());
+    if (cursor.foldAscii(this.#foldedWords, 0) < 0) return this.#loadClusters(cursor);
     this.searchForm = this.#folded;
     this.#foldedLength = this.searchLength = length;
+    return this;
+  }
+
+  /** @param {NameCursor} cursor */
+  #loadClusters(cursor) {
+    const clusters = this.#clusters;
+    if (!clusters.foldName(cursor, this.#folded)) return this.loadText(cursor.getName());
+    this.#foldedLength = clusters.foldedLength;
+    this.searchForm = clusters.isSimplified ? clusters.searchForm : this.#folded;
+    this.searchLength = clusters.searchLength;
     return this;
   }
 

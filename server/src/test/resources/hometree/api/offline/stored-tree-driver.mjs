@@ -12,6 +12,8 @@ const { UnsupportedRuleError } = await loadModule("rule-parser");
 const { interpretSearch } = await loadModule("../core/search-words");
 const { openNumbers, slicePage } = await loadModule("row-segment");
 const { sealValue } = await loadModule("stored-value");
+const { NameKeys } = await loadModule("name-keys");
+const { NameCursor } = await loadModule("name-cursor");
 const { PAGE_ROWS } = await loadModule("row-cursor");
 const { PARTITION_COUNT, buildPartitions, createHeader } = await loadModule("name-index");
 
@@ -133,6 +135,23 @@ const commands = {
     if (!contents) return { isRefused: true };
     const { locations, ...page } = await readListingPage(view, parent, contents, query);
     return { ...page, entries: await Promise.all(locations.map(describeEntry)) };
+  },
+  /** Returns the names whose stored bytes get other keys than their text, and how often a second pass normalizes. */
+  foldNames({ names, table }) {
+    const [keys, cursor] = [new NameKeys(JSON.parse(table)), new NameCursor(Array(4).fill(new Uint8Array(0)))];
+    cursor.words = new Int32Array((cursor.bytes = new Uint8Array(4096)).buffer);
+    const loadBytes = (name) => keys.loadName(Object.assign(cursor, { length: new TextEncoder().encodeInto(name, cursor.bytes).written }));
+    const describeKeys = () => [keys.computeHash(), keys.computeKey(), keys.searchForm.subarray(0, keys.searchLength)].join();
+    const wrongNames = names.filter((name) => describeKeys(loadBytes(name)) !== describeKeys(keys.loadText(name)));
+    const { normalize } = String.prototype;
+    let normalizeCount = 0;
+    String.prototype.normalize = function (form) {
+      normalizeCount++;
+      return normalize.call(this, form);
+    };
+    names.forEach(loadBytes);
+    String.prototype.normalize = normalize;
+    return { wrongNames, normalizeCount };
   },
   interpret: ({ text }) => interpretSearch(text),
   async stat({ id, path }) {
