@@ -36,20 +36,23 @@ export async function startDownload(
 ) {
   const request = new AbortController();
   const monitor = new AbortController();
-  // Only the time in which the caller waits for bytes counts, because a slow phone reads late.
-  let [waitStartMillis, suspicionMillis] = [performance.now(), Infinity];
+  let [progressMillis, suspicionMillis] = [performance.now(), Infinity];
+  let hasUnreadBytes = () => false;
   let state = /** @type {DownloadState | null} */ (null);
   const setState = (/** @type {DownloadState} */ newState) => {
     if (state !== newState && state !== "ended") handleState?.((state = newState));
   };
   const recordProgress = () => {
-    waitStartMillis = suspicionMillis = Infinity;
+    progressMillis = performance.now();
+    suspicionMillis = Infinity;
     setState("receiving");
   };
   const timer = setInterval(() => {
+    // A slow phone reads late, which is not the connection's fault.
+    if (hasUnreadBytes()) recordProgress();
     const millis = performance.now();
-    if (millis >= waitStartMillis + SILENCE_MILLIS) setState("silent");
-    if (millis < Math.min(waitStartMillis + maxIdleMillis, suspicionMillis + SUSPECT_IDLE_MILLIS))
+    if (millis >= progressMillis + SILENCE_MILLIS) setState("silent");
+    if (millis < Math.min(progressMillis + maxIdleMillis, suspicionMillis + SUSPECT_IDLE_MILLIS))
       return;
     request.abort(new IdleTimeoutError());
     monitor.abort();
@@ -73,21 +76,21 @@ export async function startDownload(
     const method = options.body ? "POST" : "GET";
     const response = await sendToDevice(method, operation, { ...options, signal, isRead: true });
     recordProgress();
-    const reader = response.body?.getReader();
-    const endMonitor = () => monitor.abort();
-    Promise.resolve(reader?.closed).then(endMonitor, endMonitor);
-    if (!reader) return response;
-    const body = new ReadableStream({
-      async pull(controller) {
-        waitStartMillis = performance.now();
-        const { value } = await reader.read();
-        recordProgress();
-        if (value) controller.enqueue(value);
-        else controller.close();
+    const { readable, writable } = new TransformStream(
+      {
+        start: (controller) => (hasUnreadBytes = () => controller.desiredSize === 0),
+        transform(bytes, controller) {
+          recordProgress();
+          controller.enqueue(bytes);
+        },
       },
-      cancel: (reason) => reader.cancel(reason),
-    });
-    return new Response(body, response);
+      undefined,
+      { highWaterMark: 1 },
+    );
+    // The reader of the result gets any failure.
+    const completion = response.body?.pipeTo(writable).catch(() => null);
+    Promise.resolve(completion).then(() => monitor.abort());
+    return new Response(response.body && readable, response);
   } catch (error) {
     monitor.abort();
     throw error;
