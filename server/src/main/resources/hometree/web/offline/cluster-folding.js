@@ -57,7 +57,8 @@ export class ClusterFolder {
         const end = Math.min(length, index + MAX_CONTINUATION_BYTES);
         while (index < end && ((bytes[index] ?? 0) & 0xc0) === 0x80)
           code = (code << 8) | (bytes[index++] ?? 0);
-        character = this.#otherCharacters.get(code) ?? this.#addCharacter(code, bytes, start, index);
+        character =
+          this.#otherCharacters.get(code) ?? this.#addCharacter(code, bytes, start, index);
       }
       if (cluster && character.isDependent) character = this.#extendCluster(cluster, character);
       else if (cluster) this.#appendCluster(cluster, target);

@@ -42,11 +42,10 @@ class PageNameFoldingTest {
 
   private String createName() {
     int[] special = SPECIAL_CHARACTERS.codePoints().toArray();
-    return Stream.generate(
-            () ->
-                random.nextBoolean()
-                    ? special[random.nextInt(special.length)]
-                    : random.nextInt(1, 0x3400))
+    return Stream.generate(() ->
+            random.nextBoolean()
+                ? special[random.nextInt(special.length)]
+                : random.nextInt(1, 0x3400))
         .limit(random.nextInt(1, 7))
         .map(Character::toString)
         .collect(Collectors.joining());
