@@ -33,7 +33,8 @@ class PageNameFoldingTest {
     try (PageProcess page = new PageProcess()) {
       JsonNode result =
           page.runCommand(
-              "foldNames", Map.of("names", names, "table", new String(FoldingTable.JSON, UTF_8)));
+              "foldNames",
+              Map.of("names", names, "table", new String(FoldingTable.PART.loadBytes(), UTF_8)));
 
       assertThat(result.path("wrongNames")).isEmpty();
       assertThat(result.required("normalizeCount").asInt()).isZero();
