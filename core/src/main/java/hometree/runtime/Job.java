@@ -85,6 +85,11 @@ public final class Job implements AutoCloseable {
     isPauseSkipped = true;
   }
 
+  /** Makes a job that commits nothing itself treat bulk work within {@code gap} as load. */
+  public void yieldToBulkWork(Duration gap) {
+    pacer.yieldToBulkWork(gap);
+  }
+
   /** As {@link Pacer#yieldIfDue}, for a run that cannot return between its slices. */
   public void yieldIfDue() {
     pacer.yieldIfDue();

@@ -20,6 +20,7 @@ public final class Pacer {
   private final LoadSignal load;
   private final BooleanSupplier isAwaited;
   private final AtomicLong sleepNanos = new AtomicLong();
+  private volatile Duration bulkWorkGap = Duration.ZERO;
   private volatile long sliceStartNanos;
   private volatile long pauseEndNanos = Long.MIN_VALUE;
 
@@ -31,6 +32,11 @@ public final class Pacer {
     this.load = load;
     this.isAwaited = isAwaited;
     startSlice();
+  }
+
+  /** Makes the work also yield for {@code gap} after each step of bulk work. */
+  void yieldToBulkWork(Duration gap) {
+    bulkWorkGap = gap;
   }
 
   public void startSlice() {
@@ -92,6 +98,6 @@ public final class Pacer {
   }
 
   private boolean mustYield() {
-    return load.isBusy() && !isAwaited.getAsBoolean();
+    return (load.isBusy() || load.hasBulkWorkWithin(bulkWorkGap)) && !isAwaited.getAsBoolean();
   }
 }

@@ -64,6 +64,14 @@ class PacerTest {
   }
 
   @Test
+  void workThatYieldsToBulkWorkGetsAThirdOfACrawl() {
+    Pacer pacer = scheduler.createPacer(() -> false);
+    pacer.yieldToBulkWork(Duration.ofSeconds(10));
+    load.recordBulkWork();
+    assertThat(runUntil(9000, pacer)).containsExactly(3000);
+  }
+
+  @Test
   void backlogIsLoadAndShortGapsDoNotKeepItUrgent() {
     for (; nowMillis < 29_000; nowMillis += 100) {
       load.recordBacklog();

@@ -31,9 +31,6 @@ public final class Tree implements AutoCloseable {
   /** Lets snapshots coalesce. */
   private static final Duration MAINTENANCE_DELAY = Duration.ofMillis(20);
 
-  /** Leaves most of the processor to a crawl or a backlog. */
-  private static final Duration BULK_SEALING_DELAY = Duration.ofMillis(200);
-
   /** Exceeds the time between two batches of a crawl. */
   private static final Duration BULK_WORK_GAP = Duration.ofSeconds(1);
 
@@ -76,6 +73,7 @@ public final class Tree implements AutoCloseable {
     maintenanceJob =
         scheduler.createSlicedJob(
             "sealing segments", WorkClass.MAINTENANCE, this::runMaintenanceSlice);
+    maintenanceJob.yieldToBulkWork(BULK_WORK_GAP);
     usageJob = scheduler.createJob("summing disk usage", WorkClass.MAINTENANCE, this::prepareUsage);
     preparationJob =
         scheduler.createJob("preparing listings", WorkClass.INTERACTIVE, this::prepareView);
@@ -84,8 +82,7 @@ public final class Tree implements AutoCloseable {
     editor = new ReplicaEditor(replica, index::getState);
     listener =
         snapshot -> {
-          maintenanceJob.signalAfter(
-              load.hasBulkWorkWithin(BULK_WORK_GAP) ? BULK_SEALING_DELAY : MAINTENANCE_DELAY);
+          maintenanceJob.signalAfter(MAINTENANCE_DELAY);
           if (index.needsPromptPreparation(snapshot)) {
             replica.getReaderPacer().recordRequest(snapshot);
             preparationJob.signal();
@@ -183,16 +180,11 @@ public final class Tree implements AutoCloseable {
     if (!hasMoreWork && index.isUsageOutdated()) {
       usageJob.signalAfter(LoadSignal.QUIET_PERIOD);
     }
-    if (!hasMoreWork) {
-      return false;
-    }
-    if (load.hasBulkWorkWithin(BULK_WORK_GAP)) {
-      maintenanceJob.signalAfter(BULK_SEALING_DELAY);
-      return false;
-    }
     // A page scans the segments that are not sealed, so a pause would only slow the clients.
-    maintenanceJob.skipPause();
-    return true;
+    if (hasMoreWork && !load.hasBulkWorkWithin(BULK_WORK_GAP)) {
+      maintenanceJob.skipPause();
+    }
+    return hasMoreWork;
   }
 
   private void prepareUsage() {
