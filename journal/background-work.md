@@ -12,7 +12,7 @@ Only the chosen ones were built.
 | Question | Rejected | Chosen |
 |---|---|---|
 | What is load? | "A request in the last 5 s": one `stat` a second from a mount would cut a backup's speed to a fraction | A request in flight, and three times its duration afterwards, up to 0.5 s. If background work slows a request, it counts for longer. A write that waits for its client does not count |
-| Is bulk work load? | It was. But a comparer's or a backup's own commits would pause it | No. It only postpones work whose result it would outdate |
+| Is bulk work load? | It was. But a comparer's or a backup's own commits would pause it | Only for sealing, which commits nothing. Otherwise it postpones work whose result it would outdate |
 | Which share? | Stopping altogether starves under constant load. A quarter for each job is one and a half cores for six jobs | One share for all: each pause is reserved after the previous one. A twentieth for 30 s, then a third |
 | When does that period start again? | At any idle moment: a client with short gaps would keep the share at a twentieth | Busy time minus idle time |
 | The disk | I/O priorities need a scheduler that honours them | A slice is wall time, so it includes the wait for the disk |
@@ -35,6 +35,9 @@ One device with 3 million real files (`experiments/device-cost/create_home.py`),
 | The first scan of 500,000 files on tmpfs, s | 6.6; 7.3; 6.1; 7.8 | 6.5; 7.2; 7.4; 8.2 |
 
 The first run before is left out of the third and fourth rows, because it rebuilt the index for another heap size.
+
+**A wrong guess.** Once bulk work was no load, sealing got a fixed delay of 200 ms during a crawl. Five more pairs showed that the first scan had become slower: 6.8 to 8.0 s against 6.2 to 7.1.
+Sealing now treats bulk work as load. With that and the filter below, on `686fd1f6`, which has other changes too, four pairs took 5.4, 6.3, 6.1 and 6.4 s against 6.2, 6.7, 6.6 and 6.3.
 
 **The first 10 s gain nothing, and the target of 10 CPU-seconds is missed.** Of 12.5, the scanner takes 3.9, mostly to load its baselines, the compilers 4.1 and the pages 2.2.
 The load of the baselines is not paced: it holds the table's lock, and reads, uploads and the check of the volume's marker wait for it. It needs a table that is mapped like the index, instead of decoded and hashed at each start.
