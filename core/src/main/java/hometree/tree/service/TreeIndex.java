@@ -14,6 +14,7 @@ import hometree.tree.TreeView;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.listing.ListingCache;
+import hometree.tree.listing.ListingKey;
 import hometree.tree.listing.StoredMatches;
 import hometree.tree.listing.TreeState;
 import hometree.tree.order.Segments;
@@ -229,11 +230,14 @@ public final class TreeIndex {
     if (current != null && mapping.appliesTo(current.table)) {
       state.adoptIndexes(current, mapping);
     }
+    state.prepareListings(List.of());
     // A key may hold a record number, which only compaction preserves.
-    state.prepareListings(
-        current != null && mapping.appliesTo(current.table)
-            ? current.cache.listActiveKeys()
-            : List.of());
+    if (current != null && mapping.appliesTo(current.table)) {
+      for (ListingKey key : current.cache.listActiveKeys()) {
+        checkCancelled.run();
+        state.prepareListings(List.of(key));
+      }
+    }
     return () -> {
       suspendedState.clear();
       preparedState.set(state);
