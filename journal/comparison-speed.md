@@ -18,6 +18,7 @@ The figures are from three cores of a shared 32-core virtual machine, whose othe
 | Three tasks | Warm | 39.6 s | 62 | 27.7 s, 20.1 CPU-seconds |
 | The same | Cold | 64.3 s | 88 | 109.8 s, 46.0 CPU-seconds |
 | Also dropping the pages | Warm | 38.3 s | 78 | 22.2 s, 20.3 CPU-seconds |
+| The same, with that phone | Cold | 144.2 s | 170 | |
 
 So it takes 1.4 to 1.7 times the limit beside it when warm, and 2.5 times the best `sha256sum`. Cold, it is faster than one thread. It uses 2 to 4 times the processor time.
 2.8 million files were not run here. What remains is about 27 system calls for each file against 4, of which the inotify watch on each opened inode is the largest, and recording the results.
@@ -59,11 +60,11 @@ A commit changed the tree's digest, so the page synced every second. One new gro
 | Change | Effect |
 |---|---|
 | `EventCoalescer`: fingerprints cause an event every 15 s if they have formed a group, and otherwise when they pause | The whole comparison costs 4 syncs and 1.34 MB, beside a first sync of 12.1 MB |
-| `BytePatch`: a block's values are sent as the difference from those that the phone holds | With a save every second, 27 syncs and 9.0 MB for all 76,683 groups. `a5317254` sent 14.5 MB for its first 3,772 |
+| `BytePatch`: a block's values are sent as the difference from those that the phone holds | With a save every second, 9.0 and 20.2 MB for all 76,683 groups, with the first cache of bases (below). `a5317254` sent 14.5 MB for its first 3,772. At 100,000 files, 0.14 MB for 8,896 groups, against 8.9 MB for 4,152 |
 | `BlockEncoder` pads its lists of texts | A new text had renumbered all later runs. The first sync stayed at 12.1 MB |
 
 Taking fingerprints out of the tree's digest would have hidden new folds from the page. A new format for the values would have made each phone download its tree again.
-A device holds the sent values in up to a 32nd of its heap. After its restart, a block is sent whole once.
+The first cache of bases evicted the one that had just been replaced first, which a response still needs, so once full it sent whole blocks. It now has two generations of soft references. After a restart, a block is sent whole once.
 
 ## Revisions
 
