@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -43,6 +44,7 @@ final class BenchPhone implements AutoCloseable {
   private final Path directory;
   private final Path launcher;
   private final CpuQuota quota = new CpuQuota();
+  private final Map<ProcessHandle, Map.Entry<String, Long>> cpuMillisByProcess = new HashMap<>();
   private final PhoneSettings settings;
   private @Nullable ChromiumBrowser browser;
 
@@ -191,13 +193,20 @@ final class BenchPhone implements AutoCloseable {
     return evaluateNumber("navigator.storage.estimate().then(({ usage }) => usage)");
   }
 
-  /** Returns the CPU time so far, by the type of process. */
+  /** Returns the CPU time so far, by the type of process. One that has ended keeps its last. */
   Map<String, Long> readCpuMillis() {
-    Map<String, Long> millisByType = new TreeMap<>();
     for (ProcessHandle process : quota.listProcesses()) {
-      long millis = process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
-      millisByType.merge(readProcessType(process), millis, Long::sum);
+      process
+          .info()
+          .totalCpuDuration()
+          .ifPresent(time ->
+              cpuMillisByProcess.put(
+                  process, Map.entry(readProcessType(process), time.toMillis())));
     }
+    Map<String, Long> millisByType = new TreeMap<>();
+    cpuMillisByProcess
+        .values()
+        .forEach(entry -> millisByType.merge(entry.getKey(), entry.getValue(), Long::sum));
     return millisByType;
   }
 
