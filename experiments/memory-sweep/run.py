@@ -1,4 +1,4 @@
-"""Runs the commands and endpoints that read or change the tree on a small device, alone and 64 at once.
+"""Runs the commands and endpoints that read or change the tree on a small device; endpoints also 64 at once.
 
 Usage, as root from the project's root, after a build: experiments/memory-sweep/run.py [--files N] [--only REGEX]
 

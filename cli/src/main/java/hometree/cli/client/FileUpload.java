@@ -7,6 +7,7 @@ import hometree.cli.output.Json;
 import hometree.model.ErrorCode;
 import hometree.model.Sha256;
 import hometree.platform.Platform;
+import hometree.runtime.SpooledList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -19,7 +20,9 @@ import java.nio.file.attribute.FileTime;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,23 @@ import org.jspecify.annotations.Nullable;
  * what was read here. A failure to read the file is an {@link UncheckedIOException}.
  */
 public final class FileUpload {
+  /** Stores an upload that has not begun. */
+  public static final SpooledList.Codec<FileUpload> CODEC =
+      new SpooledList.Codec<>(
+          each ->
+              List.of(
+                  each.file.toString(),
+                  each.name,
+                  Long.toString(each.size),
+                  each.modified.toString()),
+          fields ->
+              new FileUpload(
+                  Path.of(fields.get(0)),
+                  fields.get(1),
+                  Long.parseLong(fields.get(2)),
+                  Instant.parse(fields.get(3))),
+          each -> 512 + 6L * each.file.toString().length());
+
   /** A smaller file is hashed first and sent whole. A larger one is hashed as it is sent. */
   private static final long MIN_RESUMABLE_BYTES = 32 << 20;
 
@@ -38,15 +58,21 @@ public final class FileUpload {
 
   private final Path file;
   private final String name;
-  private final BasicFileAttributes attributes;
+  private final long size;
+  private final Instant modified;
   private @Nullable String sha256;
   private long sentBytes;
 
   /** {@code name} is relative to the tree directory, and may have several segments. */
   public FileUpload(Path file, String name, BasicFileAttributes attributes) {
+    this(file, name, attributes.size(), attributes.lastModifiedTime().toInstant());
+  }
+
+  private FileUpload(Path file, String name, long size, Instant modified) {
     this.file = file;
     this.name = name;
-    this.attributes = attributes;
+    this.size = size;
+    this.modified = modified;
   }
 
   public Path getFile() {
@@ -58,7 +84,7 @@ public final class FileUpload {
   }
 
   public long getSize() {
-    return attributes.size();
+    return size;
   }
 
   /** Returns the bytes that {@link #sendFile} has sent, repeated ones included. */
@@ -71,7 +97,7 @@ public final class FileUpload {
     return Json.createObject()
         .put("name", name)
         .put("size", getSize())
-        .put("modified", attributes.lastModifiedTime().toInstant().toString())
+        .put("modified", modified.toString())
         .put("sha256", sha256);
   }
 
@@ -137,7 +163,7 @@ public final class FileUpload {
         .withParameter("directory", directory)
         .withParameter("name", name)
         .withParameter("size", getSize())
-        .withParameter("modified", attributes.lastModifiedTime().toInstant())
+        .withParameter("modified", modified)
         .withParameter("sha256", sha256)
         .withReadTimeout(Duration.ZERO)
         .withContent(
@@ -190,7 +216,7 @@ public final class FileUpload {
     try {
       BasicFileAttributes current = Files.readAttributes(file, BasicFileAttributes.class);
       if (current.size() != getSize()
-          || !current.lastModifiedTime().equals(attributes.lastModifiedTime())
+          || !current.lastModifiedTime().toInstant().equals(modified)
           || !isUnchanged(digestValue, changeTime)) {
         throw createChangeFailure();
       }

@@ -3,6 +3,7 @@ package hometree.cli.command;
 import hometree.cli.client.FileUpload;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
+import hometree.runtime.SpooledList;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.ignore.DirectoryTraits;
@@ -22,10 +23,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Collects the files that {@code put} uploads, and reports those that it leaves out. */
-final class LocalSources {
+final class LocalSources implements AutoCloseable {
   private final CommandContext context;
-  private final List<FileUpload> files = new ArrayList<>();
-  private final List<String> emptyDirectories = new ArrayList<>();
+  private final SpooledList<FileUpload> files = new SpooledList<>(FileUpload.CODEC);
+  private final SpooledList<String> emptyDirectories = new SpooledList<>(SpooledList.Codec.STRING);
   private int failedCount;
 
   LocalSources(CommandContext context) {
@@ -57,6 +58,12 @@ final class LocalSources {
     return failedCount;
   }
 
+  @Override
+  public void close() {
+    files.close();
+    emptyDirectories.close();
+  }
+
   private void addEntry(Path path, String name, BasicFileAttributes attributes) throws IOException {
     if (attributes.isRegularFile()) {
       files.add(new FileUpload(path, name, attributes));
@@ -72,7 +79,7 @@ final class LocalSources {
   private void addChildren(Path directory, String name) throws IOException {
     List<Path> children;
     try (Stream<Path> listing = Files.list(directory)) {
-      children = listing.sorted().toList();
+      children = listing.map(Path::getFileName).sorted().toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -85,7 +92,8 @@ final class LocalSources {
             .filter(DirectoryTraits.SIGNATURE_NAMES::contains)
             .collect(Collectors.toSet());
     Path realDirectory = directory.toRealPath();
-    for (Path child : children) {
+    for (Path fileName : children) {
+      Path child = directory.resolve(fileName);
       try {
         String childName = requireTextName(child);
         BasicFileAttributes attributes =

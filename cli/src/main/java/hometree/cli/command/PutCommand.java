@@ -1,7 +1,6 @@
 package hometree.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.cli.client.ApiClient;
 import hometree.cli.client.ApiRequest;
@@ -13,6 +12,7 @@ import hometree.cli.output.Json;
 import hometree.cli.output.ProgressBar;
 import hometree.model.ErrorCode;
 import hometree.replica.Futures;
+import hometree.runtime.SpooledList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -23,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,7 +47,7 @@ final class PutCommand implements Callable<Integer> {
   List<String> paths = new ArrayList<>();
 
   private final CommandContext context;
-  private final ArrayNode results = Json.createObject().putArray("files");
+  private final SpooledList<JsonNode> results = new SpooledList<>(Json.SPOOL_CODEC);
   private String directory = "";
   private volatile @Nullable CommandException fatalFailure;
 
@@ -55,6 +56,7 @@ final class PutCommand implements Callable<Integer> {
   private long completedBytes;
   private long sentBytes;
   private int createdCount;
+  private int unchangedCount;
   private int failedCount;
 
   PutCommand(CommandContext context) {
@@ -64,10 +66,16 @@ final class PutCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     directory = Entries.normalizePath(paths.getLast());
-    LocalSources sources = new LocalSources(context);
-    for (String path : paths.subList(0, paths.size() - 1)) {
-      sources.addPath(context.parseLocalPath(path));
+    try (results;
+        LocalSources sources = new LocalSources(context)) {
+      for (String path : paths.subList(0, paths.size() - 1)) {
+        sources.addPath(context.parseLocalPath(path));
+      }
+      return uploadSources(sources);
     }
+  }
+
+  private int uploadSources(LocalSources sources) {
     List<FileUpload> files = sources.getFiles();
     totalBytes = files.stream().mapToLong(FileUpload::getSize).sum();
     failedCount = sources.getFailedCount();
@@ -78,7 +86,7 @@ final class PutCommand implements Callable<Integer> {
       List<CompletableFuture<Void>> previous = List.of();
       for (int start = 0; start < files.size() && fatalFailure == null; start += FILES_PER_OFFER) {
         List<FileUpload> batch =
-            files.subList(start, Math.min(files.size(), start + FILES_PER_OFFER));
+            List.copyOf(files.subList(start, Math.min(files.size(), start + FILES_PER_OFFER)));
         List<CompletableFuture<Void>> current = startUploads(client, batch, workers, progress);
         previous.forEach(Futures::awaitResult);
         previous = current;
@@ -87,8 +95,8 @@ final class PutCommand implements Callable<Integer> {
       sources.getEmptyDirectories().stream()
           .map(name ->
               startTask(name, () -> createDirectory(client, directory + "/" + name), workers))
-          .toList()
-          .forEach(Futures::awaitResult);
+          .gather(Gatherers.windowFixed(FILES_PER_OFFER))
+          .forEach(tasks -> tasks.forEach(Futures::awaitResult));
     }
     printSummary();
     CommandException failure = fatalFailure;
@@ -192,7 +200,9 @@ final class PutCommand implements Callable<Integer> {
   }
 
   private synchronized void addResult(FileUpload file, JsonNode result) {
-    results.add(((ObjectNode) result).put("source", file.getFile().toString()));
+    if (context.isJson()) {
+      results.add(((ObjectNode) result).put("source", file.getFile().toString()));
+    }
     sentBytes += file.getSentBytes();
     String path = result.path("path").asText();
     if (result.path("status").asText().equals("created")) {
@@ -204,6 +214,8 @@ final class PutCommand implements Callable<Integer> {
                 "%s is stored as %s, because another file has its name."
                     .formatted(file.getFile(), path));
       }
+    } else {
+      unchangedCount++;
     }
   }
 
@@ -213,16 +225,14 @@ final class PutCommand implements Callable<Integer> {
   }
 
   private synchronized void printSummary() {
-    int unchangedCount = results.size() - createdCount;
+
     ObjectNode summary =
         Json.createObject()
             .put("created_count", createdCount)
             .put("unchanged_count", unchangedCount)
             .put("failed_count", failedCount)
             .put("sent_bytes", sentBytes);
-    summary.set("files", results);
-    context.printResult(
-        summary,
+    String text =
         "Added %s to %s, and sent %s.%s"
             .formatted(
                 Formats.formatCount(createdCount, "file"),
@@ -230,6 +240,7 @@ final class PutCommand implements Callable<Integer> {
                 Formats.formatSize(sentBytes),
                 unchangedCount == 0
                     ? ""
-                    : " Already there: " + Formats.formatCount(unchangedCount, "file") + "."));
+                    : " Already there: " + Formats.formatCount(unchangedCount, "file") + ".");
+    context.printResult(summary, "files", results, () -> context.getTerminal().printLine(text));
   }
 }

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.api.TestClient;
 import hometree.api.TestDevice;
+import hometree.cli.client.FileUpload;
 import hometree.cli.output.Terminal;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -65,6 +69,20 @@ class PutCommandTest {
         .contains("é (2).txt", "control character", "Added 1 file ");
     assertThat(disk.resolve("inbox/trip/day 1/é.txt")).hasContent("first");
     assertThat(disk.resolve("inbox/trip/day 1/é (2).txt")).hasContent("other");
+  }
+
+  @Test
+  void spooledFileKeepsItsOfferAndCountsAsUnchanged() throws IOException {
+    Path file = Files.writeString(source.resolve("é.txt"), "text");
+    Files.setLastModifiedTime(file, FileTime.from(Instant.parse("2019-06-12T10:00:00.123456789Z")));
+    FileUpload original =
+        new FileUpload(file, "trip/é.txt", Files.readAttributes(file, BasicFileAttributes.class));
+
+    FileUpload spooled = FileUpload.CODEC.decode().apply(FileUpload.CODEC.encode().apply(original));
+
+    original.computeDigest();
+    spooled.computeDigest();
+    assertThat(spooled.describeFile()).isEqualTo(original.describeFile());
   }
 
   @Test
