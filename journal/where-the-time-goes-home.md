@@ -62,6 +62,7 @@ The visits ran only with 20,000 files, at `a5317254`: 28 of 29 stored nothing, b
 | Slow disk | 86% | 2% | 12% |
 
 All three miss their targets of 12, 15 and 18 s. The last phone is now the one that wakes last and lacks the most.
+Of 30 visits of 5 s, 26 stored nothing, and no phone caught up in five: the shortest time from a wake to a stored tree was 4.5 s. The rounds with the desktop were not run.
 
 | What remains | Measured |
 |---|---|
