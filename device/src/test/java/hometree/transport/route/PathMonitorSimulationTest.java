@@ -127,7 +127,7 @@ class PathMonitorSimulationTest {
 
     private ContentPeers createPeers(boolean passesTcpPings) {
       InvocationHandler handler =
-          (_, method, _) ->
+          (_, method, arguments) ->
               switch (method.getName()) {
                 case "getSilence" -> passesTcpPings ? Duration.ZERO : silence;
                 case "getReplyAge" ->
@@ -135,6 +135,7 @@ class PathMonitorSimulationTest {
                         .plus(queueDelay)
                         .plusNanos(4 * hopNanos);
                 case "getPathState" -> monitors.get(reader.id).getState(owner.id);
+                case "subtractStalls" -> arguments[0];
                 default -> throw new UnsupportedOperationException(method.getName());
               };
       return (ContentPeers)
