@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ final class RouteService implements RelayPool.Listener {
   private final InterfaceSelector interfaces;
   private final BypassLinks bypassLinks;
   private final VolumeQueries volumeQueries;
+  private final Set<DeviceId> pendingPings = ConcurrentHashMap.newKeySet();
   private final Set<Route.Relayed> reportedRelays = new HashSet<>();
 
   RouteService(
@@ -174,8 +176,23 @@ final class RouteService implements RelayPool.Listener {
         : ChronoUnit.FOREVER.getDuration();
   }
 
-  /** Makes {@code device} send something, over whichever route still works. */
+  /**
+   * Makes {@code device} send something, over whichever route still works. The caller awaits a
+   * response, which it could not read while waiting for the router's lock.
+   */
   void sendPing(DeviceId device) {
+    if (pendingPings.add(device)) {
+      threads.execute(() -> {
+        try {
+          probeDevice(device);
+        } finally {
+          pendingPings.remove(device);
+        }
+      });
+    }
+  }
+
+  private void probeDevice(DeviceId device) {
     Peer peer = peers.getPeer(device);
     List<Route> routes = rankRoutes(device);
     paths.probeRoutes(device, routes);

@@ -112,6 +112,16 @@ class TransportTest {
   }
 
   @Test
+  void waitingReadPingsWithoutWaitingForTheRouter() {
+    connectPair();
+    Object router = assertThat(first.transport).extracting("links.routes.router").actual();
+    synchronized (router) {
+      assertThat(CompletableFuture.runAsync(() -> first.transport.sendPing(second.id)))
+          .succeedsWithin(TIMEOUT);
+    }
+  }
+
+  @Test
   void answeredPingEndsTheSilence() throws IOException {
     connectPair();
     first.transport.openStream(second.id, TIMEOUT).close();

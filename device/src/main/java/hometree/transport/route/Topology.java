@@ -105,11 +105,12 @@ final class Topology {
     Queue<Path> queue =
         new PriorityQueue<>(
             Comparator.comparingInt(Path::cost).thenComparing(path -> path.devices().getFirst()));
+    Map<DeviceId, Integer> queuedCosts = new HashMap<>();
     queue.add(new Path(List.of(target), 0));
     for (Path path = queue.poll(); path != null; path = queue.poll()) {
       List<DeviceId> devices = path.devices();
       DeviceId start = devices.getFirst();
-      if (devices.size() >= RouteMessage.MAX_PATH_LENGTH || !visited.add(start)) {
+      if (!visited.add(start)) {
         continue;
       }
       if (devices.size() > 1 && isUsable(localDevice, start)) {
@@ -117,12 +118,19 @@ final class Topology {
             new Route.Chain(
                 devices.subList(0, devices.size() - 1), path.cost() + getCost(localDevice, start)));
       }
+      if (devices.size() + 1 >= RouteMessage.MAX_PATH_LENGTH) {
+        continue;
+      }
       for (DeviceId previous : links.keySet()) {
-        if (!visited.contains(previous) && isUsable(previous, start)) {
-          queue.add(
-              new Path(
-                  Stream.concat(Stream.of(previous), devices.stream()).toList(),
-                  path.cost() + getCost(previous, start)));
+        int queuedCost = queuedCosts.getOrDefault(previous, Integer.MAX_VALUE);
+        // In a full mesh, the first test ends nearly every iteration.
+        if (queuedCost <= path.cost() + 1 || visited.contains(previous)) {
+          continue;
+        }
+        int cost = path.cost() + getCost(previous, start);
+        if (cost < queuedCost && isUsable(previous, start)) {
+          queuedCosts.put(previous, cost);
+          queue.add(new Path(Stream.concat(Stream.of(previous), devices.stream()).toList(), cost));
         }
       }
     }
