@@ -61,11 +61,17 @@ record EarlierVolumes(
   }
 
   private InheritedList relocateContent(Id other, Content content, List<FileName> otherRoot) {
-    if (replacesVolume(other) && !isUnrelatedRoot(other, content)) {
+    boolean isReplacement = replacesVolume(other);
+    if (isReplacement && !isUnrelatedRoot(other, content)) {
       return new InheritedList(content.revision(), content.targets());
     }
     List<Target> targets = new ArrayList<>();
     for (Target target : content.targets()) {
+      // A new disk can come with files of its own, and receive the former ones later.
+      if (isReplacement && fileSystem.tryReadStatus(target.fingerprint().path()) == null) {
+        targets.add(target);
+        continue;
+      }
       List<FileName> names = new ArrayList<>(otherRoot);
       names.addAll(target.fingerprint().path().getNames());
       IntStream.range(0, names.size())
