@@ -21,7 +21,8 @@ import { extendSession } from "./session-coverage.js";
 import { findStoredFile } from "./stored-files.js";
 import { confirmCoverage } from "./sync-member.js";
 import { trackForegroundTask } from "./sync-priority.js";
-import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
+import { SYNC_LOCK } from "./tree-download.js";
+import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, peekManifest, syncTree } from "./tree-sync.js";
 
 const TREE_OPERATIONS = ["list", "search", "stat"];
 const HEDGE_DELAY_MILLIS = 1500;
@@ -158,12 +159,14 @@ async function readFromDevice(manifest, { operation, options, deadline, readStor
   const json = await readBody(response);
   const isCovered = response.headers.get(SESSION_HEADER) === manifest.sessionToken;
   if (operation !== "search" && (!isCovered || edits.length > 0)) {
-    const syncAnswer = () =>
-      syncTree().then(
-        () => getMemberPath() === memberPath,
-        () => false,
-      );
-    if (canWait && (await Promise.race([syncAnswer(), timeout]))) return Response.json(json);
+    const syncAnswer = async () => {
+      // The running sync often stores just that state.
+      const latest = await navigator.locks.request(SYNC_LOCK, peekManifest);
+      if (latest?.sessionToken !== response.headers.get(SESSION_HEADER)) await syncTree();
+      return getMemberPath() === memberPath;
+    };
+    if (canWait && (await Promise.race([syncAnswer().catch(() => false), timeout])))
+      return Response.json(json);
     const stored = await readStored(json);
     if (stored) return stored;
   }
