@@ -29,6 +29,7 @@ These are single runs, of which two of the same code differed by up to a third.
 | The sync starts before the views, and the check of the store follows it | Listed after 8.4 and 8.8 s instead of 12.7 s |
 | The check skips the keys of pages, because listing a key reads its value | The check had taken 0.8 CPU-seconds. Not measured afterwards |
 | A listing waits for the sync and then uses the device's answer, instead of sorting the old snapshot | A few changes behind: the first page after 5.1 s instead of 8.5 s, with 4.8 MB read instead of 15 MB |
+| A listing uses the running sync if that stores its state | 11 syncs instead of 15 in a visit with one change a second |
 | The hierarchy is read in one transaction, and the first write is due after 0.2 s | From publication to listed, 0.19 CPU-seconds instead of 0.58 |
 | The first `abort()` has a reason. The default one captures a stack, for which V8 seems to parse the whole script again under a debugger | Evaluating the script took 13 ms instead of 119 ms, which also included building the views |
 | Stored names outside ASCII are folded cluster by cluster, from a cache | 0.3 µs for a name instead of 2.9 µs, in Node.js. In the browser, `bench-phones home` had spent 25 of 38 s there |

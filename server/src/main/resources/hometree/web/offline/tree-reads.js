@@ -22,7 +22,13 @@ import { findStoredFile } from "./stored-files.js";
 import { confirmCoverage } from "./sync-member.js";
 import { trackForegroundTask } from "./sync-priority.js";
 import { SYNC_LOCK } from "./tree-download.js";
-import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, peekManifest, syncTree } from "./tree-sync.js";
+import {
+  FIRST_SYNC_LOCK,
+  SNAPSHOT_LOCK,
+  loadManifest,
+  peekManifest,
+  syncTree,
+} from "./tree-sync.js";
 
 const TREE_OPERATIONS = ["list", "search", "stat"];
 const HEDGE_DELAY_MILLIS = 1500;
