@@ -28,6 +28,8 @@ Each file records one design decision: the problem, every option with its number
 - [The web page: staying on entries while files arrive](web-page-position.md)
 - [When a phone's index exceeds its page cache](phone-paging.md)
 - [What a phone must not infer](phone-durable-facts.md)
+- [Launching a phone that is behind](phone-launch.md)
+- [Where the time goes: phones in a real home](where-the-time-goes-home.md)
 
 ## Routes and reads
 
@@ -50,6 +52,7 @@ Each file records one design decision: the problem, every option with its number
 - [Which failed reads the checker accepts](read-failures.md)
 - [Bypass links](bypass-links.md)
 - [One strength of copy](proved-copies.md)
+- [Overload that feeds itself](overload.md)
 
 ## Managed volumes
 
@@ -89,6 +92,7 @@ Each file records one design decision: the problem, every option with its number
 - [A marker is no proof of a disk](copied-markers.md)
 - [The identity and lifetime of an exclusion](exclusion-identity.md)
 - [Suggesting instead of matching](suggesting-instead-of-matching.md)
+- [The speed of comparing copies](comparison-speed.md)
 
 ## The store, the index and the tree
 
@@ -116,6 +120,9 @@ Each file records one design decision: the problem, every option with its number
 - [Unique names and valid trees from any winners](tree-names.md)
 - [What a first crawl writes](store-write-amplification.md)
 - [Whole batches or one row per record](storage-layout.md)
+- [Rule matches and blocks in the index image](stored-values.md)
+- [One policy for background work](background-work.md)
+- [Memory that does not grow with the tree](bounded-memory.md)
 
 ## Replication
 
