@@ -44,27 +44,29 @@ final class GetCommand implements Callable<Integer> {
       boolean isDirectory,
       long size,
       Path target) {
-    static final SpooledList.Codec<Download> CODEC =
-        new SpooledList.Codec<>(
-            each ->
-                List.of(
-                    each.path,
-                    each.id,
-                    each.revision,
-                    each.modified,
-                    Boolean.toString(each.isDirectory),
-                    Long.toString(each.size),
-                    each.target.toString()),
-            fields ->
-                new Download(
-                    fields.get(0),
-                    fields.get(1),
-                    fields.get(2),
-                    fields.get(3),
-                    Boolean.parseBoolean(fields.get(4)),
-                    Long.parseLong(fields.get(5)),
-                    Path.of(fields.get(6))),
-            each -> 512 + 6L * each.path.length());
+    /** Stores targets relative to {@code root}, whose bytes may have no form as a string. */
+    static SpooledList.Codec<Download> createCodec(Path root) {
+      return new SpooledList.Codec<>(
+          each ->
+              List.of(
+                  each.path,
+                  each.id,
+                  each.revision,
+                  each.modified,
+                  Boolean.toString(each.isDirectory),
+                  Long.toString(each.size),
+                  root.relativize(each.target).toString()),
+          fields ->
+              new Download(
+                  fields.get(0),
+                  fields.get(1),
+                  fields.get(2),
+                  fields.get(3),
+                  Boolean.parseBoolean(fields.get(4)),
+                  Long.parseLong(fields.get(5)),
+                  root.resolve(fields.get(6))),
+          each -> 512 + 6L * each.path.length());
+    }
 
     static Download ofEntry(String path, JsonNode entry, Path target) {
       return new Download(
@@ -125,7 +127,7 @@ final class GetCommand implements Callable<Integer> {
       throw new CommandException(target + " is not a directory: create it first");
     }
     Download root = Download.ofEntry(Entries.normalizePath(path), entry, target);
-    try (SpooledList<Download> downloads = new SpooledList<>(Download.CODEC)) {
+    try (SpooledList<Download> downloads = new SpooledList<>(Download.createCodec(target))) {
       planDownloads(root, downloads);
       requireDistinctTargets(downloads);
       isSingleEntry = downloads.size() == 1;
@@ -255,7 +257,8 @@ final class GetCommand implements Callable<Integer> {
       throw CommandException.ofUsage(
           "--revision applies to one file, but " + path + " is a directory");
     }
-    try (SpooledList<Download> children = new SpooledList<>(Download.CODEC)) {
+    try (SpooledList<Download> children =
+        new SpooledList<>(Download.createCodec(download.target()))) {
       try {
         context
             .getClient()
