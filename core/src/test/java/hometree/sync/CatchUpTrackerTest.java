@@ -14,6 +14,7 @@ import hometree.replica.RollbackStatus;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
 import hometree.sync.TestNetwork.Device;
+import hometree.testing.KnownIssues;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,7 @@ class CatchUpTrackerTest {
 
   @Test
   void recoveringMemberCountsOnceAllMembersHaveAnsweredAtOnce() {
-    Device recovering = startRestoredDevice();
+    Device recovering = startRestoredDevice(new Id(99, 1), new DeviceId(9, 9));
     addMembers(ready, recovering);
     status.requestCatchUp();
 
@@ -64,15 +65,33 @@ class CatchUpTrackerTest {
     assertThat(waiting.replica.getSnapshot().covers(lostChange)).isTrue();
   }
 
+  /** {@link #ready} joined after the state that {@link #waiting} was restored to. */
+  @Test
+  void recoveringMemberDoesNotCountWhileItLacksTheChangesOfAnUnknownMember() {
+    Id lostChange = network.setNote(ready, "note", "held only by the later member");
+    Device recovering = startRestoredDevice(lostChange, ready.replica.getDeviceId());
+    addMembers(recovering);
+    status.requestCatchUp();
+
+    network.connect(waiting, recovering);
+    network.runFor(10_000);
+
+    assertThat(recovering.engine.isRecovering()).isTrue();
+    assertThat(waiting.replica.getSnapshot().covers(lostChange)).isFalse();
+    KnownIssues.expectFailure(
+        "the end of the wait",
+        () -> assertThat(status.hasCaughtUpWithAll()).as("the end of the wait").isFalse());
+  }
+
   /** Returns a device that waits for a change which only an absent device holds. */
-  private Device startRestoredDevice() {
+  private Device startRestoredDevice(Id lostChange, DeviceId holder) {
     KeyValueStore store = new MemoryKeyValueStore();
     Device original = network.start(3, store);
     original.isRunning = false;
-    VersionVector lost = VersionVector.of(List.of(new Id(99, 1)));
+    VersionVector lost = VersionVector.of(List.of(lostChange));
     new Recovery(original.replica).handleRollback(lost, lost);
     Device restored = network.start(3, TestNetwork.copyStore(store));
-    restored.engine.setKnownMembers(Set.of(new DeviceId(9, 9)));
+    restored.engine.setKnownMembers(Set.of(holder));
     return restored;
   }
 
