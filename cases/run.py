@@ -84,10 +84,16 @@ def main() -> int:
     parser.add_argument("paths", nargs="*", type=Path, default=[CASES_DIRECTORY], help="case files or directories")
     parser.add_argument("--control", action="store_true", help="omit each case's trigger; then all must pass")
     parser.add_argument("--jobs", type=int, default=min(12, max(1, len(os.sched_getaffinity(0)) * 3 // 4)))
+    parser.add_argument("--idle", choices=["only", "skip"], help="select by the directive 'Needs idle cores'")
     options = parser.parse_args()
+    cases = [
+        case
+        for case in list_cases(options.paths)
+        if options.idle is None or bool(read_directive(case, "Needs idle cores")) == (options.idle == "only")
+    ]
     subprocess.run([CASES_DIRECTORY.parent / "hometree", "--version"], check=True)
     with ThreadPoolExecutor(options.jobs) as pool:
-        results = list(pool.map(lambda case: check_case(case, options.control), list_cases(options.paths)))
+        results = list(pool.map(lambda case: check_case(case, options.control), cases))
     print(f"cases: {results.count(True)} passed, {results.count(False)} failed")
     return 0 if results and all(results) else 1
 

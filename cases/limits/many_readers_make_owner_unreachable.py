@@ -8,6 +8,8 @@ Cause: at its limit, the owner closed a stream that was between two requests, or
 once, which closed another, and took three closed streams for an unreachable owner.
 """
 
+# Needs idle cores: hundreds of reads must end within 120 s.
+
 import collections
 import http.client
 import json

@@ -6,10 +6,18 @@ Cause: the tree and the pins could take the last byte of the quota.
 
 from household import start_household, wait_until
 from member_support import NOTE_SCRIPT, PAGE_SCRIPT
-from phone_support import IS_CONTROL, run_phone_case, start_phone, write_files
+from phone_support import IS_CONTROL, Phone, require_condition, run_phone_case, start_phone, write_files
 
 PATH = "/Devices/nas/disk/a.txt"
 NOTE = "0123456789" * 100
+
+
+def measure_usage(phone: Phone) -> int | None:
+    """Returns None if Chromium omits the database, as it can just after a start."""
+    phone.restart_browser()
+    phone.read_store("state", "owner")
+    estimate = phone.run_script("return navigator.storage.estimate()")
+    return estimate["usage"] if "indexedDB" in estimate["usageDetails"] else None
 
 
 def find_violation() -> str | None:
@@ -18,8 +26,7 @@ def find_violation() -> str | None:
         nas.add_volume(root / "disk")
         with start_phone(root, nas) as phone:
             phone.disconnect_network()
-            phone.restart_browser()
-            used_bytes = phone.run_script("return (await navigator.storage.estimate()).usage")
+            used_bytes = require_condition(lambda: measure_usage(phone), "a usage that includes the database", 180)
             phone.restart_with_quota(used_bytes + (100_000_000 if IS_CONTROL else 0))
             phone.wait_for_text("#banner", "Offline")
             try:

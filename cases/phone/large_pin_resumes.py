@@ -4,6 +4,8 @@ Trigger: the browser is killed and the file is renamed; later the link is cut. -
 Cause: a file was stored in one step, after its last byte.
 """
 
+# Needs idle cores: a starved browser collects its garbage later.
+
 import os
 import random
 import signal

@@ -3,6 +3,8 @@
 Readers abandoned streams that were in TCP's backoff, and their handshakes filled the link. `--control` keeps the rate.
 """
 
+# Needs idle cores: it asserts the deadlines of reads.
+
 import concurrent.futures
 import os
 

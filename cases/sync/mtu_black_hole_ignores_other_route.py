@@ -3,6 +3,8 @@
 The direct route answered probes and handshakes, so every new stream took it. `--control` drops no packet.
 """
 
+# Needs idle cores: it asserts the deadlines of reads.
+
 from away_support import find_read_violation, share_file
 from network_support import IS_CONTROL, Fixture, run_case
 from route_support import start_devices

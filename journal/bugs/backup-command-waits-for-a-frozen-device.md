@@ -4,4 +4,4 @@
 - **Symptom.** With the device stopped by `SIGSTOP`, `backup accept` was still waiting silently after 85 s. `volume list` had exited with "did not answer in time".
 - **Cause.** `ApiRequest` gives no read timeout to any request but `GET` below `/v1/volumes` and `/v1/backups`. The device bounds such a wait itself, which a frozen one cannot.
 - **Fix.** Open. The client could poll the device while it waits.
-- **Test.** None, because it would have to outwait the timeout of 60 s.
+- **Test.** `cases/volumes/change_waits_for_frozen_device.py`, an expected failure.
