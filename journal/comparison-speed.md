@@ -84,5 +84,4 @@ One renewal is still unbounded: an unverified file whose earlier samples match a
 
 The client checks have their workload and their 60 s again. One phone check of 120 s had no violation of P4. It had two refused listings on a phone whose storage had been full 66 s earlier, which were not traced.
 
-The full-size check hashes hundreds of gigabytes, so its digests and tokens cannot be constant after 60 s. `ComparisonCheck` replaces that one rule while a device is comparing; see `docs/promises.md`.
-It does not see a late change of an empty synthetic directory, or of an annotation that the final states omit, which a constant digest excluded.
+The full-size check hashes hundreds of gigabytes, so its digests and tokens cannot be constant after 60 s. A rule for the time of a comparison was written in `d23045cf`, and removed again, because the independent test of copies found it weaker than the old one: it compared folds by one search's count, let a fold lag for up to 120 s, and excused any late change of the digest while any device compared. The old rule stands, and that check is still expected to fail.

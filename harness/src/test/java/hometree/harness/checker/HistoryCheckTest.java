@@ -18,7 +18,6 @@ import hometree.harness.checker.history.History;
 import hometree.harness.checker.history.Marks;
 import hometree.harness.checker.history.WriteId;
 import hometree.harness.checker.history.WriteKind;
-import hometree.model.Id;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -393,39 +392,6 @@ class HistoryCheckTest {
     assertThat(checkEvents(events)).isEmpty();
     events.add(new Event.StatusChange(0, "ready", "b", 62 * SECOND));
     assertThat(checkEvents(events)).containsExactly("P4");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "idle", "recovery", "revision", "file count", "change", "fold"})
-  void aComparisonMayChangeOnlyFoldsAfterTheDeadline(String defect) {
-    events.addAll(List.of(new Stop(0, 0), new Stop(1, 0)));
-    events.addAll(
-        List.of(createFinalState(0, TREE, Map.of()), createFinalState(1, TREE, Map.of())));
-    events.add(
-        new Event.StatusChange(1, defect.equals("recovery") ? "recovering" : "ready", "a", 0));
-    events.add(new Event.StatusChange(1, "ready", "b", 70 * SECOND));
-    events.add(new Event.ListedRevisions(1, formatChanges(defect.equals("revision") ? 110 : 100)));
-    for (int second = 0; second <= 190; second += 10) {
-      long micros = second * SECOND;
-      int changeLag = defect.equals("change") && second > 60 ? 70 : 60;
-      int foldLag = defect.equals("fold") ? 70 : 60;
-      long fileCount = defect.equals("file count") && second > 60 ? 999 : 1000;
-      events.add(
-          new Event.StatusSample(
-              0, !defect.equals("idle"), 1000, formatChanges(100 + second), micros));
-      events.add(
-          new Event.StatusSample(
-              1, false, fileCount, formatChanges(100 + second - changeLag), micros));
-      events.add(new Event.FoldSample(0, 500 - second, micros, micros));
-      events.add(new Event.FoldSample(1, 500 - second + foldLag, micros, micros));
-    }
-
-    assertThat(checkEvents(events))
-        .containsExactlyElementsOf(defect.isEmpty() ? List.of() : List.of("P4"));
-  }
-
-  private static List<String> formatChanges(int sequence) {
-    return List.of(new Id(1, sequence).toString());
   }
 
   @Test

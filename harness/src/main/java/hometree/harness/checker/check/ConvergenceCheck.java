@@ -35,18 +35,8 @@ public final class ConvergenceCheck {
     states.forEach((device, state) ->
         checkDeadline("final state read", device, state.endMicros() - stopMicros, report));
     // The synthetic volumes are listed after the deadline, so the tree must not have changed since.
-    ComparisonCheck comparison = new ComparisonCheck(history, stopMicros, report);
-    boolean hasLateResults = false;
     for (StatusChange change : history.listEvents(StatusChange.class)) {
-      if (comparison.mayBeComparison(change)) {
-        hasLateResults = true;
-        report.addCount("status changes during a comparison after the deadline", 1);
-      } else {
-        checkDeadline("status changed", change.device(), change.micros() - stopMicros, report);
-      }
-    }
-    if (hasLateResults) {
-      comparison.checkSamples();
+      checkDeadline("status changed", change.device(), change.micros() - stopMicros, report);
     }
     report.raiseMaximum("final paths", states.values().iterator().next().tree().size());
     listDifferences(List.copyOf(states.values()))

@@ -19,9 +19,7 @@ import java.util.Map;
   @JsonSubTypes.Type(Event.Failure.class), @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Rollback.class), @JsonSubTypes.Type(Event.Stop.class),
   @JsonSubTypes.Type(Event.FinalState.class), @JsonSubTypes.Type(Event.SyntheticListing.class),
-  @JsonSubTypes.Type(Event.StatusChange.class), @JsonSubTypes.Type(Event.Disconnection.class),
-  @JsonSubTypes.Type(Event.StatusSample.class), @JsonSubTypes.Type(Event.FoldSample.class),
-  @JsonSubTypes.Type(Event.ListedRevisions.class)
+  @JsonSubTypes.Type(Event.StatusChange.class), @JsonSubTypes.Type(Event.Disconnection.class)
 })
 public sealed interface Event {
   /** The incarnation of a request during which the state directory was replaced. */
@@ -194,18 +192,6 @@ public sealed interface Event {
    * runs.
    */
   record StatusChange(int device, String state, String treeDigest, long micros) implements Event {}
-
-  /** A status after the load. {@code newestChanges} is the version vector of its session token. */
-  record StatusSample(
-      int device, boolean isComparing, long fileCount, List<String> newestChanges, long micros)
-      implements Event {}
-
-  /** The number of results of a search for all files, which lists one of each group of copies. */
-  record FoldSample(int device, long resultCount, long startMicros, long endMicros)
-      implements Event {}
-
-  /** The newest revision of each writer in a device's {@link SyntheticListing}. */
-  record ListedRevisions(int device, List<String> revisions) implements Event {}
 
   /**
    * A device's listing of all synthetic volumes after healing, as sums of one hash per file.

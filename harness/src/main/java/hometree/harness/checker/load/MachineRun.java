@@ -32,9 +32,6 @@ public final class MachineRun {
   /** The slower devices are still reading from this one after it has finished. */
   private static final Duration EXIT_TIME = CONTENT_TIME.plusSeconds(75);
 
-  /** No device is sampled after another may have exited. */
-  private static final Duration EXIT_MARGIN = Duration.ofSeconds(5);
-
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration FREEZE_DELAY = Duration.ofMillis(100);
 
@@ -126,10 +123,7 @@ public final class MachineRun {
             monitor.stopPolling();
           }
         };
-    FoldMonitor folds = new FoldMonitor(device, end, end.plus(EXIT_TIME).minus(EXIT_MARGIN));
-    Concurrency.runInParallel(
-        List.of(observation, monitor::pollUntilStopped, folds::recordStatuses, folds::recordFolds),
-        Runnable::run);
+    Concurrency.runInParallel(List.of(observation, monitor::pollUntilStopped), Runnable::run);
     Concurrency.sleepUntil(end.plus(EXIT_TIME));
   }
 

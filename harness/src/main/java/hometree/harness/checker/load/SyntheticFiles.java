@@ -1,7 +1,6 @@
 package hometree.harness.checker.load;
 
 import hometree.harness.HarnessException;
-import hometree.harness.checker.history.Event.ListedRevisions;
 import hometree.harness.checker.history.Event.SyntheticListing;
 import hometree.harness.process.DeviceSpec;
 import hometree.harness.verify.ListedFile;
@@ -11,14 +10,11 @@ import hometree.harness.verify.Listings;
 import hometree.harness.workload.DeviceClass;
 import hometree.harness.workload.DevicePlan;
 import hometree.harness.workload.SyntheticVolume;
-import hometree.model.Id;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BinaryOperator;
 
 /** A device's second volume, which brings the household to a realistic size. */
 public final class SyntheticFiles {
@@ -83,7 +79,6 @@ public final class SyntheticFiles {
     LongAdder fileCount = new LongAdder();
     LongAdder listedHash = new LongAdder();
     LongAdder identityHash = new LongAdder();
-    Map<Long, Id> newestRevisions = new ConcurrentHashMap<>();
     String volumePath = getTreePath();
     List<ListedFile> ownFiles = new ArrayList<>();
     Listings.ofSearch(device.getProcess().getTimingClient(), "size:>=0 show:copies")
@@ -94,15 +89,10 @@ public final class SyntheticFiles {
           }
           if (file.path().contains("/" + Plan.SYNTHETIC_VOLUME_NAME + "/")) {
             fileCount.increment();
-            Id revision = Id.parse(file.identity().split(" ", -1)[1]);
-            newestRevisions.merge(revision.stream(), revision, BinaryOperator.maxBy(Id::compareTo));
             listedHash.add(hashFile(file));
             identityHash.add(ListingComparison.hashText(file.path() + file.identity()));
           }
         });
-    device.recorder.recordEvent(
-        new ListedRevisions(
-            device.index, newestRevisions.values().stream().map(Id::toString).toList()));
     LongAdder diskHash = new LongAdder();
     Listing expected = openVolume().getExpectedListing(volumePath);
     expected.forEachFile(file -> diskHash.add(hashFile(file)));
