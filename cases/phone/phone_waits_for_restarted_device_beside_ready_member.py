@@ -6,6 +6,8 @@ those requests, so the case does not depend on the machine's speed. --control ho
 Cause: web/offline/member-selection.js considered only the answer to `lan/members`, and changed the member at any time.
 """
 
+# Needs idle cores: the phone has 10 s.
+
 import time
 
 from household import wait_until
@@ -44,8 +46,8 @@ def find_violation() -> str | None:
         if not IS_CONTROL:
             phone.send_devtools_command("Fetch.enable", patterns=[{"urlPattern": f"{phone.page_url}v1/offline/delta"}])
         phone.load_page(f"#/files?path={VOLUME}")
-        if not wait_until(lambda: "first.txt" in phone.get_text(".entry")):
-            return "the phone lacks the desktop's new file; expected it through another member"
+        if not wait_until(lambda: "first.txt" in phone.get_text(".entry"), 10):
+            return "the phone lacks the desktop's new file after 10 s; expected it through another member"
         if IS_CONTROL:
             return None
 
