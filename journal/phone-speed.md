@@ -7,7 +7,7 @@ Unless an idle machine is named, other work kept the 32 cores at load averages o
 
 On an idle machine with 32 cores, with six phones and the two versions in turn, three successive backlogs took 77, 79 and 105 s against 10.1, 11.5 and 12.4 s.
 The two first syncs ran at once, on separate cores: 102 s against 57 s. After the last round, 1,314 pages of the six stored trees equalled the NAS's; the older version's were not compared.
-[Phones](../docs/performance.md#phones) has the other figures of that run. Earlier, on the busy machine:
+[Phones](../docs/performance.md#phones-with-open-pages) has the other figures of that run. Earlier, on the busy machine:
 
 | | 0.3.0 | Rows |
 |---|---|---|

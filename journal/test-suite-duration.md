@@ -27,3 +27,11 @@ The tests use a plain compilation of 32 s, so Error Prone is off the critical pa
 A pattern or a new module could also drop tests from the pool unnoticed, so the script requires a report for every test class.
 
 In one of the first pooled runs, `WindowsIT.doctorPasses` exited with 1 after 47 s; it had taken 9 s beside fewer tests. Its output was not kept, so a timeout of `doctor` is only the likely cause. That class now runs with the deadline tests.
+
+## On 8 cores
+
+The suite needs about 260 CPU-minutes. With a job for every three cores, and the cases before the JUnit tests, its 10,000 s of cases alone would have taken over 80 minutes.
+It now runs six cases beside four JVMs. The JVMs' default limits would add up to the machine's 32 GB, and one had reached 6.5 GB, so each has 3 GB.
+
+A first run got only about half of the cores, and took 79 minutes. Six tests failed. Two showed bugs ([staged files](bugs/staged-files-outlast-slow-start.md), [a link's volume](bugs/link-volume-loads-after-save.md)), and four missed a timeout, a deadline or a limit of memory.
+The cases with such limits now have the directive `Needs idle cores` and run after the others, four at a time, with unchanged workloads and limits.

@@ -72,6 +72,20 @@ Of 30 visits of 5 s, 26 stored nothing, and no phone caught up in five: the shor
 | The restarted NAS | Deltas have 48%, of which two fifths encode annotations. Matching identities has 13%, the backup's plan 7 to 17%, and the rescan 6 to 9% |
 | The start on the slow disk | Mostly waiting: in `DirectorySync.syncFile` (325 native samples), `requireReadableFiles` (128) and for the index's pages (69) |
 
+## At `28dc2715`, in three runs without profilers
+
+Seeds 1 to 3, with 200, 400 and 600 folders and 200, 130 and 75 IOPS. Three or four runs shared the machine's 32 cores and 64 GB, each on 8 cores of its own.
+
+| Condition | Listed: half, 90%, last, for each run | The returning phones computed; waited | The new phone | It waited | The NAS read |
+|---|---|---|---|---|---|
+| Warm | 9.9, 11.4, **13.5**; 10.4, 12.0, **13.5**; 13.1, 13.9, **14.6** | 100%; 0% | 32.9, 33.9, 33.3 | Under 1 s | 219 to 323 MB |
+| Restarted | 13.7, 14.1, **15.6**; 14.7, 15.4, **16.4**; 14.4, 15.7, **16.4** | 97 to 98%; 2% | 35.1, 37.4, 34.7 | Under 1 s | 893 to 1,341 MB |
+| Slow disk | 14.4, 15.0, **17.6**; 17.2, 20.6, **33.3**; 27.5, 28.0, **30.3** | 69 to 95%; 4 to 28% | **98.1, 137.9**, 51.1 | 47, 81 and 9 s | 1,236, 1,425 and 543 MB |
+
+**What stands in the way.** With a fast disk it is the phone's processor: a sync of ten changes costs 1.4 to 1.6 CPU-seconds, which is 6 s at a quarter of a core, and 2.1 s of that pass before the first request. The last phone was the last to wake in the two warm runs that were examined.
+With a slow disk it is the NAS's reads. The new phone made 18, 27 and 7 requests instead of 3, and the NAS read up to three times as much as in the run of `8dc5fbed`, in which that phone needed 37.6 s. What it read was not traced.
+The comparer has since begun to read in three tasks and to drop its pages, and background work gets a third of the time after 30 s of load; both are suspects.
+
 ## The scenario's design
 
 | Question | Tried or considered | Chosen |

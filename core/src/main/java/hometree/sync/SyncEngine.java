@@ -124,15 +124,7 @@ public final class SyncEngine {
     inbox = new Inbox(environment, uploader, new InboxHandler());
     linkDemand = new LinkDemand(replica, sessions, recovery);
     readiness =
-        new Readiness(
-            replica,
-            sessions,
-            directory,
-            recovery,
-            expander,
-            statusExchange,
-            linkDemand,
-            compactor);
+        new Readiness(replica, sessions, directory, recovery, expander, statusExchange, compactor);
     replica.setObserver(new Observer());
   }
 
