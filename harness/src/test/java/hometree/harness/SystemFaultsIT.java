@@ -100,12 +100,17 @@ class SystemFaultsIT {
   void flippedBitInANameIsNeverListed() throws IOException {
     try (LocalHousehold _ = startDevice(List.of())) {
       nas.waitUntilScanned(Duration.ofSeconds(60));
-      IndexDamage.flipBit(nas, "b.txt");
-
       String request = "/v1/list?path=" + VOLUME + "trip";
-      assertThat(nas.getClient().sendGet(request).getBody())
-          .asString(UTF_8)
-          .containsAnyOf("damaged_data", "replica_behind");
+      String answer;
+      int flipCount = 0;
+      // The scrubber can repair the damage before the request arrives.
+      do {
+        IndexDamage.flipBit(nas, "b.txt");
+        answer = new String(nas.getClient().sendGet(request).getBody(), UTF_8);
+        assertThat(answer).doesNotContain("c.txt");
+      } while (answer.contains("\"name\":\"b.txt\"") && ++flipCount < 3);
+
+      assertThat(answer).containsAnyOf("damaged_data", "replica_behind");
       nas.waitUntilReady();
       assertThat(nas.getClient().sendGet(request).requireSuccess().getBody())
           .asString(UTF_8)
