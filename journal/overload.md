@@ -42,7 +42,6 @@ Bypass links already reached every member. Two conditions still prolonged the wa
 
 - A member counted only at a moment when this device held all that it had announced. Its vector is now fixed when it is first seen.
 - A recovering member never counted, since it may have passed the change to a member that had already answered, and then lost it. A survey of all members at once ended that wait, but [was unsafe](bugs/recovering-member-ends-wait-for-unknown-member.md) and is removed.
-  Probing all members at once ended that wait, but [was unsafe](bugs/recovering-member-ends-wait-for-unknown-member.md), so it remains.
 
 A member that is switched off still ends the wait only by returning, by its retirement or by `volume accept`. The message names it.
 
