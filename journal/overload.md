@@ -76,3 +76,15 @@ In run E the first 90% of the devices computed for 17% of the return, and each h
 
 **What stands in the way.** In run E, 65 of 79 threads that ran a request were waiting for a new stream. A read whose owner is slow dials every member as a possible holder, and a starved device needs seconds for those handshakes.
 Asking holders on the links would avoid most of them, and is not built.
+
+## On several machines
+
+`check fleet --parts` at `f1aa1d03`: 500 devices with the unchanged load, on virtual machines with 8 cores, and the three relays on one more. One run each.
+
+| Machines | Devices for each core | Result |
+|---|---|---|
+| 17 | 3.6 to 4.3, except beside the quiet household | No violation in 42,224 remote reads and 5,647 listings. Half of the devices listed everything after 3.8 s, 90% after 16.2 s and the last after 23.1 s |
+| 9 | About 7.8 | P2 failed on all eight loaded machines: refused reads, stalls of up to 9 s among those printed, and listings of over 3 s. No other promise failed |
+
+In the first run the return took 658 CPU-seconds. Up to the 90%, the devices computed for 464 of their 1,778 seconds, and their threads waited 4,978 s for a core.
+The last were in the two households of 32, whose machines had no idle core for 50 to 60 s of the run. The other loaded machines had none for 10 to 40 s, so this is not yet a run without saturation.

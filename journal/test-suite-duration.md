@@ -35,3 +35,4 @@ It now runs six cases beside four JVMs. The JVMs' default limits would add up to
 
 A first run got only about half of the cores, and took 79 minutes. Six tests failed. Two showed bugs ([staged files](bugs/staged-files-outlast-slow-start.md), [a link's volume](bugs/link-volume-loads-after-save.md)), and four missed a timeout, a deadline or a limit of memory.
 The cases with such limits now have the directive `Needs idle cores` and run after the others, four at a time, with unchanged workloads and limits.
+On an otherwise idle machine, the other cases then ended after 38 minutes.
