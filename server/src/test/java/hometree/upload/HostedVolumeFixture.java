@@ -1,5 +1,6 @@
 package hometree.upload;
 
+import static hometree.testing.Waiting.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.api.TestDevice;
@@ -38,6 +39,8 @@ abstract class HostedVolumeFixture {
   @BeforeAll
   void startHost(@TempDir Path temporary) throws IOException {
     root = Files.createDirectory(temporary.resolve("store"));
+    Path staleFile = Files.createDirectories(root.resolve(".hometree/staging")).resolve("stale");
+    Files.createFile(staleFile);
     device = TestDevice.createHousehold(temporary.resolve("nas"), "nas");
     String request = "{'path':'%s','name':'store','managed':true}".formatted(root);
     Id id =
@@ -48,7 +51,8 @@ abstract class HostedVolumeFixture {
                 .requireJson()
                 .path("id")
                 .asText());
-    // This starts the device's own cleanup of the staging directory, which then rests for an hour.
+    // The device's hourly cleanup would delete the files that the ManagedDirectory below stages.
+    waitUntil("the device has cleaned the staging directory", () -> Files.notExists(staleFile));
     device
         .getClient()
         .send("PUT", "/v1/uploads?directory=/Devices/nas/store&name=first", "text")
