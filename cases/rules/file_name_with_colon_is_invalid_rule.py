@@ -6,7 +6,6 @@ that name gets 400 `invalid_rule`.
 Cause (confirmed by the control): PastedName.containsTerm takes any lower-case word before a colon for a misspelled key
 (UNKNOWN_KEY), so RuleParser.parseTypedRule does not fall back to the name. --control capitalizes that word.
 """
-# Expected failure: expected ['rent jan:feb.pdf']
 
 import json
 import sys
@@ -27,6 +26,9 @@ def find_violation():
         actual = [entry["name"] for entry in response["entries"]] if status == 200 else response["code"]
         if actual != [NAME]:
             return f"search for {NAME!r}: expected {[NAME]}, got status {status} and {actual}"
+        warnings = laptop.call_api("GET", "search", rule="knd:document other.pdf").get("rule_warnings", [])
+        if not any('"knd:"' in warning for warning in warnings):
+            return f"search with the misspelled key knd: expected a warning that names it, got {warnings}"
 
 
 run_case(find_violation)

@@ -1,21 +1,20 @@
 """TRE7 and docs/tree.md#copies: an entry of a rule folder shows the annotations of all its copies, and `tag remove`
 with its path removes the tag wherever it is.
 
-Trigger: 120 copies of one file have the tag `old`, and one of them has a tag of its own. `tag remove /Old/FILE old`
+Trigger: 250 copies of one file have the tag `old`, and one of them has a tag of its own. `tag remove /Old/FILE old`
 prints "Saved" and exits with 0, but the folder with the rule `tag:old` still lists the file. Before that, the entry
 lacks the one copy's own tag. No page of the manual states a limit.
 
 Cause (confirmed by the control): CopyDetails.createDetails reads at most EntryDetails.MAX_ANNOTATED_COPIES (100) other
 copies, and SetCommand.sendEdit edits only those in `annotated_copies`. --control uses 100 copies.
 """
-# Expected failure: expected the tags ['licensed', 'old'] and, after tag remove, an empty /Old
 
 import os
 
 from core_support import IS_CONTROL, list_entries, list_names
 from household import run_case, start_household, wait_until
 
-COPY_COUNT = 100 if IS_CONTROL else 120
+COPY_COUNT = 100 if IS_CONTROL else 250
 
 
 def create_copies(volume):

@@ -31,6 +31,7 @@ public record EntryDetails(
     List<RevisionInfo> conflicts,
     List<RevisionInfo> history,
     List<EntryDetails> annotatedCopies) {
+  /** The limit of the copies that are listed for one value, and of the values of one field. */
   public static final int MAX_ANNOTATED_COPIES = 100;
 
   /** Returns the sorted paths of {@link #linkFolderIds}. */

@@ -1702,7 +1702,7 @@ components:
             history: { type: array, description: Newest first, items: { $ref: "#/components/schemas/FieldRevision" } }
             annotated_copies:
               type: array
-              description: The other copies that have annotations. For a path in a virtual folder, `attributes`, `tags` and `links` include theirs
+              description: The other copies that have annotations; of more than 100, the first 100 with each of the first 100 values of a field. For a path in a virtual folder, `attributes`, `tags` and `links` include theirs
               items:
                 type: object
                 properties:

@@ -127,6 +127,17 @@ public final class ApiClient {
     return sendRequest(ApiRequest.get("/v1/stat").withPath(path));
   }
 
+  /** As {@link #statEntry}, but refuses an entry without a record, such as a folder's month. */
+  public JsonNode statRecordedEntry(String path) {
+    JsonNode entry = statEntry(path);
+    if (entry.path("revision").isNull()) {
+      throw new CommandException(
+          "cannot edit %s: it only groups other entries; name one of those"
+              .formatted(Entries.normalizePath(path)));
+    }
+    return entry;
+  }
+
   /**
    * Passes each page, up to {@code maxEntryCount} entries in all, to {@code pageConsumer}. The next
    * page is fetched while the consumer runs.

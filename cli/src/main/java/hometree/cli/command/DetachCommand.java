@@ -54,7 +54,7 @@ final class DetachCommand implements Runnable {
       return;
     }
     ObjectNode body = Json.createObject().put("default_side", defaultSide);
-    body.set("id", client.statEntry(path).path("id"));
+    body.set("id", client.statRecordedEntry(path).path("id"));
     sides.forEach(body.putObject("sides")::put);
     context.printResult(
         client.sendRequest(ApiRequest.post("/v1/component/detach").withBody(body)),

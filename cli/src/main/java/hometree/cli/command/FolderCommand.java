@@ -194,7 +194,7 @@ final class FolderCommand {
   private ApiRequest createLinkRequest(String endpoint, String folder, List<String> paths) {
     ObjectNode body = Json.createObject().put("folder", Entries.normalizePath(folder));
     ArrayNode ids = body.putArray("ids");
-    paths.forEach(path -> ids.add(context.getClient().statEntry(path).path("id")));
+    paths.forEach(path -> ids.add(context.getClient().statRecordedEntry(path).path("id")));
     return ApiRequest.post(endpoint).withBody(body);
   }
 

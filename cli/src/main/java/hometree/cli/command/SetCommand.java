@@ -7,10 +7,13 @@ import hometree.cli.client.ApiRequest;
 import hometree.cli.client.Entries;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Json;
+import hometree.tree.EntryDetails;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -52,28 +55,51 @@ final class SetCommand implements Runnable {
     sendEdit(context, List.of(path), edit);
   }
 
-  /** Applies {@code edit} to the entries at {@code paths}, in one request. */
+  /**
+   * Applies {@code edit} to the entries at {@code paths}, in one request unless an entry has more
+   * annotated copies than its details list.
+   */
   static void sendEdit(CommandContext context, List<String> paths, ObjectNode edit) {
     ObjectNode body = Json.createObject();
     ArrayNode edits = body.putArray("edits");
+    List<JsonNode> truncatedEntries = new ArrayList<>();
     for (String path : paths) {
-      JsonNode entry = context.getClient().statEntry(path);
-      if (entry.path("revision").isNull()) {
-        throw new CommandException(
-            "cannot edit %s: it only groups other entries; name one of those"
-                .formatted(Entries.normalizePath(path)));
-      }
+      JsonNode entry = context.getClient().statRecordedEntry(path);
       edits.add(edit.deepCopy().put("id", entry.path("id").asText()));
       if (!entry.path("annotated_copies").isEmpty() && !hasDiskParent(context, path)) {
         entry.path("annotated_copies").forEach(copy -> edits.add(adaptEdit(edit, entry, copy)));
+        if (entry.path("annotated_copies").size() >= EntryDetails.MAX_ANNOTATED_COPIES) {
+          truncatedEntries.add(entry);
+        }
       }
     }
+    JsonNode result = context.getClient().sendRequest(ApiRequest.post("/v1/edits").withBody(body));
+    truncatedEntries.forEach(entry -> editRemainingCopies(context, edit, entry));
     context.printResult(
-        context.getClient().sendRequest(ApiRequest.post("/v1/edits").withBody(body)),
+        result,
         "Saved "
             + (paths.size() == 1
                 ? Entries.normalizePath(paths.getFirst())
                 : paths.size() + " entries"));
+  }
+
+  /** Once the listed copies have lost a value, the details list the next ones that have it. */
+  private static void editRemainingCopies(CommandContext context, ObjectNode edit, JsonNode entry) {
+    Set<JsonNode> editedIds = new HashSet<>(entry.path("annotated_copies").findValues("id"));
+    ApiRequest stat = ApiRequest.get("/v1/stat").withParameter("id", entry.path("id").asText());
+    while (true) {
+      ObjectNode body = Json.createObject();
+      ArrayNode edits = body.putArray("edits");
+      for (JsonNode copy : context.getClient().sendRequest(stat).path("annotated_copies")) {
+        if (editedIds.add(copy.path("id"))) {
+          edits.add(adaptEdit(edit, entry, copy));
+        }
+      }
+      if (edits.isEmpty()) {
+        return;
+      }
+      context.getClient().sendRequest(ApiRequest.post("/v1/edits").withBody(body));
+    }
   }
 
   /** A file in a disk directory, linked into a folder or not, does not stand for its copies. */

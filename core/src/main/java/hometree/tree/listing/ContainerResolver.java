@@ -112,8 +112,8 @@ public final class ContainerResolver implements DirectoryResolver {
   }
 
   @Override
-  public boolean showsAllFiles() {
-    return state.getFileCount() == state.snapshot.getFileCount();
+  public boolean showsAllVolumes() {
+    return state.showsAllVolumes();
   }
 
   @Override

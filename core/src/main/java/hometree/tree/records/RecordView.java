@@ -162,7 +162,7 @@ public final class RecordView {
     return details == null ? null : Annotations.ofDetails(details);
   }
 
-  /** Returns the rows of {@link EntryDetails#annotatedCopies}. */
+  /** Returns the first rows of {@link EntryDetails#annotatedCopies}. */
   public int[] listAnnotatedCopies(int row) {
     CopyGroups groups = state.getCopyGroups();
     return !groups.isGrouped(row)

@@ -77,6 +77,26 @@ final class ColumnFilters {
         exactFilter, RowFilter.ofAll(createCodeFilter(columns, sharedCodes), nameCheck));
   }
 
+  /**
+   * Matches {@code pattern} with as many dot-separated parts of a name's end as it has, so that no
+   * wildcard passes a dot. {@code nameGlob} accepts at least those names.
+   */
+  static RowFilter createExtensionPatternFilter(RowColumns columns, String pattern, Glob nameGlob) {
+    Glob glob = new Glob(pattern);
+    long partCount = 1 + pattern.chars().filter(character -> character == '.').count();
+    RecordTable table = columns.getTable();
+    return RowFilter.ofAll(
+        createNameFilter(columns, nameGlob),
+        RowFilter.ofPredicate(row -> {
+          String name = Names.decodeName(table.readData(row));
+          int dot = name.length();
+          for (long part = 0; part < partCount; part++) {
+            dot = name.lastIndexOf('.', dot - 1);
+          }
+          return dot > 0 && !name.endsWith(".") && glob.matchesText(name.substring(dot + 1));
+        }));
+  }
+
   static RowFilter createNameFilter(RowColumns columns, Glob glob) {
     long[] initialState = glob.getInitialState();
     NameSignatures signatures = columns.getSignatures();

@@ -62,8 +62,8 @@ public interface DirectoryResolver {
   /** Returns the segments of the table, for the time zone of the snapshot. */
   Segments getSegments();
 
-  /** Returns true only if every live file is on a volume that the tree shows. */
-  boolean showsAllFiles();
+  /** Returns true only if every live entry is on a volume that the tree shows. */
+  boolean showsAllVolumes();
 
   AnnotationIndex getAnnotationIndex();
 }

@@ -86,7 +86,7 @@ final class FilterCompiler {
   /** Returns a new filter for one thread. Its candidates must be live files. */
   RowFilter createFilter() {
     RowFilter filter = compileExpression(expression, false);
-    if (!resolver.showsAllFiles()) {
+    if (!resolver.showsAllVolumes()) {
       filter = RowFilter.ofAll(filter, locations.createShownFilter());
     }
     return rule.containsTerm(term -> term.key() == Key.HIDDEN)
@@ -188,6 +188,9 @@ final class FilterCompiler {
   }
 
   static Glob createGlob(Pattern term, boolean isExact) {
+    if (term.key() == Key.EXT) {
+      return new Glob(Glob.normalizePattern("*." + term.glob()));
+    }
     Matching inexact = term.key() == Key.TEXT ? Matching.WORDS : Matching.FOLDED;
     return new Glob(term.glob(), isExact ? Matching.EXACT : inexact);
   }
@@ -195,6 +198,7 @@ final class FilterCompiler {
   private RowFilter compilePattern(Pattern term, boolean isExcluding) {
     Glob glob = rule.getGlob(term);
     return switch (term.key()) {
+      case EXT -> ColumnFilters.createExtensionPatternFilter(columns, term.glob(), glob);
       case PATH -> locations.createPathFilter(term, columns, glob);
       case DEVICE -> locations.createDeviceFilter(term, glob);
       case VOLUME -> locations.createVolumeFilter(term, glob, Volume::name);

@@ -132,12 +132,14 @@ final class MistakeDetector {
     if (term instanceof Range first && other instanceof Range second) {
       return first.max() < second.min() || second.max() < first.min();
     }
-    return SINGLE_VALUED_KEYS.contains(term.key()) && !hasWildcard(term) && !hasWildcard(otherTerm);
+    return SINGLE_VALUED_KEYS.contains(term.key())
+        && !overlapsOtherValues(term)
+        && !overlapsOtherValues(otherTerm);
   }
 
-  private static boolean hasWildcard(Term term) {
-    return term instanceof Expression.Pattern(Key _, String glob)
-        && (glob.contains("*") || glob.contains("?"));
+  private static boolean overlapsOtherValues(Term term) {
+    return term instanceof Expression.Pattern(Key key, String glob)
+        && (key == Key.EXT || glob.contains("*") || glob.contains("?"));
   }
 
   private void refuseIfAt(Pattern mistake, String expectation) {

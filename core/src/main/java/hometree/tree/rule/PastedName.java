@@ -24,8 +24,6 @@ final class PastedName {
   /** As in "Note: call back.txt", which is no term. */
   private static final Pattern HEADING = Pattern.compile("\\p{Lu}\\p{Ll}+: ");
 
-  private static final Pattern UNKNOWN_KEY = Pattern.compile("(?<!\\S)[a-z]{2,}:\\S");
-
   /** A path on a local disk, and the suffix that makes a clashing name unique. */
   private static final Pattern DECORATION =
       compilePattern("^(?:~?/(?!devices/).*/|[a-z]:(?=\\\\).*\\\\)|~[0-9a-z]{7,}(?=\\.\\w+$)");
@@ -71,8 +69,7 @@ final class PastedName {
   }
 
   private static boolean containsTerm(String name, Pattern term) {
-    return UNKNOWN_KEY.matcher(name).find()
-        || term.matcher(HEADING.matcher(name).replaceAll(" ")).find();
+    return term.matcher(HEADING.matcher(name).replaceAll(" ")).find();
   }
 
   /** Returns whether {@code text} has parts that the name on disk may lack. */

@@ -9,6 +9,7 @@ import hometree.tree.rule.Expression.Range;
 import hometree.tree.rule.Expression.Term;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ public record RuleDiagnostics(
     List<String> volumeNames,
     Predicate<String> pathTest,
     RecordTable table) {
+  /** A rule that looks like a file name is one, although it may have a misspelled key. */
+  private static final java.util.regex.Pattern UNKNOWN_KEY =
+      java.util.regex.Pattern.compile("(?<![^*\\s])[a-z]{2,}:(?=\\S)");
 
   /** Returns one line per name in {@code rule}, negated or not, that the household lacks. */
   public List<String> describeUnknownNames(Rule rule) {
@@ -66,7 +70,12 @@ public record RuleDiagnostics(
 
   private static @Nullable String explainStrictTerm(Term term) {
     String text = CanonicalForm.formatExpression(term);
+    Matcher unknownKey = UNKNOWN_KEY.matcher(term instanceof Pattern pattern ? pattern.glob() : "");
     return switch (term) {
+      case Pattern(Key key, String _)
+          when (key == Key.TEXT || key == Key.NAME) && unknownKey.find() ->
+          "\"%s\" was searched as a part of a name: for a term, write %s"
+              .formatted(unknownKey.group(), RuleParser.KEY_CHOICES);
       case Pattern(Key key, String glob) when key == Key.NAME && !glob.contains("*") ->
           "%s matches only a whole name with its extension: for a part of a name, write %s"
               .formatted(

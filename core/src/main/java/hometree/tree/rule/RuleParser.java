@@ -74,8 +74,8 @@ final class RuleParser {
       compilePattern("(?:tag|device|volume):" + SPACE + "*[\\p{L}\\p{N}]");
   private static final int MAX_LABEL_WORDS = 4;
 
-  static final String KEY_EXPECTATION =
-      "one of the keys " + KEYS.replace("|", ", ") + ", or text in quotes";
+  static final String KEY_CHOICES = "one of the keys " + KEYS.replace("|", ", ");
+  static final String KEY_EXPECTATION = KEY_CHOICES + ", or text in quotes";
   private static final String OPERAND = "a word, a key:value term or \"(\"";
 
   private final RuleScanner scanner;

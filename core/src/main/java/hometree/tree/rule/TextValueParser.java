@@ -86,12 +86,14 @@ final class TextValueParser {
     return Names.foldText(path + "/").startsWith("/devices/") ? new Literal(Key.UNDER, path) : null;
   }
 
-  /** Accepts {@code .jpg} and {@code *.jpg}, and turns {@code tar.gz} into a name pattern. */
+  /**
+   * Accepts {@code .jpg} and {@code *.jpg}, and makes a pattern of {@code tar.gz} or {@code doc*}.
+   */
   private static Term createExtension(String glob) {
-    String suffix = glob.replaceFirst("^\\*?\\.", "");
+    String suffix = glob.replaceFirst("^(?:\\*?\\.)+", "");
     boolean isPlain = !suffix.contains("*") && !suffix.contains("?") && !suffix.contains("\\");
     return isPlain && Names.getExtension("a." + suffix).equals(suffix)
         ? new Literal(Key.EXT, suffix)
-        : new Pattern(Key.NAME, Glob.normalizePattern("*." + suffix));
+        : new Pattern(Key.EXT, suffix);
   }
 }

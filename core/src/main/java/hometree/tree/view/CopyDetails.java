@@ -1,5 +1,8 @@
 package hometree.tree.view;
 
+import static hometree.tree.EntryDetails.MAX_ANNOTATED_COPIES;
+
+import hometree.model.Body;
 import hometree.model.Id;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
@@ -8,10 +11,14 @@ import hometree.tree.RowAccess;
 import hometree.tree.column.Names;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.identity.Component;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.TreeState;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,10 +39,11 @@ final class CopyDetails {
     }
     CopyGroups groups = state.getCopyGroups();
     int[] rows =
-        Arrays.stream(groups.getMembers(file.row()))
-            .filter(row -> row != file.row() && groups.isAnnotated(row))
-            .limit(EntryDetails.MAX_ANNOTATED_COPIES)
-            .toArray();
+        selectCopies(
+            state,
+            Arrays.stream(groups.getMembers(file.row()))
+                .filter(row -> row != file.row() && groups.isAnnotated(row))
+                .toArray());
     List<Entry> entries = new RowAccess(state).createEntries(rows);
     List<EntryDetails> copies = new ArrayList<>();
     for (int i = 0; i < rows.length; i++) {
@@ -52,6 +60,35 @@ final class CopyDetails {
             location, entry.withCopyCount(groups.getCopyCount(file.row())), path);
     // Only the entries of virtual folders and searches have a count, and stand for their copies.
     return mergeAnnotations(own, entry.copyCount() > 0 ? copies : List.of(), copies);
+  }
+
+  /**
+   * Bounds {@code rows} by value, so that every tag and link is shown, and a client that has
+   * changed a value on the returned copies gets the next ones that have it.
+   */
+  private static int[] selectCopies(TreeState state, int[] rows) {
+    if (rows.length <= MAX_ANNOTATED_COPIES) {
+      return rows;
+    }
+    Map<String, Map<Body, Integer>> copyCountsByField = new HashMap<>();
+    IntSortedSet selectedRows = new IntLinkedOpenHashSet();
+    for (int row : rows) {
+      Component.ofRecord(state.snapshot, state.table.getRecord(row))
+          .forEachValueRow(
+              _ -> true,
+              valueRow -> {
+                Map<Body, Integer> copyCounts =
+                    copyCountsByField.computeIfAbsent(
+                        state.table.getField(state.table.getRecord(valueRow)),
+                        _ -> new HashMap<>());
+                Body value = state.table.readState(valueRow).winner().body();
+                if ((copyCounts.size() < MAX_ANNOTATED_COPIES || copyCounts.containsKey(value))
+                    && copyCounts.merge(value, 1, Integer::sum) <= MAX_ANNOTATED_COPIES) {
+                  selectedRows.add(row);
+                }
+              });
+    }
+    return selectedRows.toIntArray();
   }
 
   /** No client reads the conflicts and history of a copy, which can take megabytes. */

@@ -181,19 +181,20 @@ public final class Inspector {
       case FOLDER -> {
         Folder folder = BodyCodec.decodeFolder(body);
         yield TreePaths.joinPath(DeletedFolders.getLastPath(state, body.parent()), folder.name())
-            + (folder.rule().isEmpty() || hasProperty(key, Fields.RULE)
-                ? ""
-                : ", rule " + folder.rule())
-            + (folder.groupBy().isEmpty() || hasProperty(key, Fields.GROUP_BY)
-                ? ""
-                : ", grouped by " + String.join(",", folder.groupBy()));
+            + describeInitialValue(key, Fields.RULE, "rule ", folder.rule())
+            + describeInitialValue(
+                key, Fields.GROUP_BY, "grouped by ", String.join(",", folder.groupBy()));
       }
       case PROPERTY -> describeProperty(key.field(), body);
     };
   }
 
-  private boolean hasProperty(RecordKey entity, String field) {
-    return state.snapshot.findRow(new RecordKey(entity.subject(), field)) != NONE;
+  /**
+   * A folder's own revisions keep its first {@code value}; the property {@code field} replaces it.
+   */
+  private String describeInitialValue(RecordKey folder, String field, String label, String value) {
+    boolean isReplaced = state.snapshot.findRow(new RecordKey(folder.subject(), field)) != NONE;
+    return value.isEmpty() ? "" : (isReplaced ? ", initially " : ", ") + label + value;
   }
 
   private String describeProperty(String field, Body body) {

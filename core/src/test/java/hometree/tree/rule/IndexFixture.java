@@ -164,7 +164,7 @@ final class IndexFixture {
       }
 
       @Override
-      public boolean showsAllFiles() {
+      public boolean showsAllVolumes() {
         return volumePaths.size() == snapshot.getHousehold().volumes().size();
       }
 

@@ -33,7 +33,7 @@ class RuleTest {
           size:"<1 MB"                           | size:<=999999
           size:10 budget                         | size:10 text:*budget*
           ext:.JPG , *.png                       | ext:jpg,png
-          ext:tar.gz                             | name:*.tar.gz
+          ext:tar.gz                             | ext:tar.gz
           under:“/Devices/NAS/Home videos/”      | under:"/Devices/NAS/Home videos"
           tag:'a b' or tag:c                     | tag:"a b",c
           modified:past 2 weeks                  | modified:past-14d

@@ -2,6 +2,7 @@ package hometree.harness.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.harness.client.Edit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,14 +33,17 @@ class TimelineIT extends PairedPhoneFixture {
       }
     }
     addFile(photo, "Holidays/beach.jpg", LocalDate.of(2016, 7, 14));
-    addFile(photo, "Work/beach.jpg", LocalDate.of(2017, 2, 14));
+    addFile(photo, "St. Ives/beach.jpg", LocalDate.of(2017, 2, 14));
     addFile(disk.resolve("trip/ticket.txt"), "Taxes 2016/return.txt", LocalDate.of(2016, 7, 14));
     client.rescanVolumes();
+    String id = client.getFileId(VOLUME + "/Holidays/beach.jpg");
+    client.applyEdits(List.of(Edit.addTag(id, "sea"), Edit.setField(id, "rating", "4")));
     long scanMillis = System.currentTimeMillis();
     browser.waitUntil("the photos are stored", () -> phone.isSynced(browser, scanMillis));
 
     checkScrubber("timeline");
     checkSearches();
+    assertResults("july 2016 #sea", "beach.jpg");
     browser.replaceText("#search", "july 2016");
     browser.clickElement("button", "Save as folder");
     browser.typeKeys("#folder-name", "July", Keys.ENTER);
@@ -96,6 +100,10 @@ class TimelineIT extends PairedPhoneFixture {
     browser.waitForExactTexts("#entry-count", "63 results");
     assertResults("14 july 2016", "beach.jpg");
     assertResults("taxes 2016", "Taxes 2016", "return.txt");
+    assertResults("july 2016 rating:4", "beach.jpg");
+    assertResults("tag:sea july 2016", "beach.jpg");
+    assertResults("july 2016 -beach", "p180.jpg", "p181.jpg", "p182.jpg");
+    assertResults("St. Ives 2017", "beach.jpg");
     assertResults("holiday beach", "beach.jpg");
     browser.waitForText(".entry-location", "Holidays");
     browser.replaceText("#search", "seat june 2016");

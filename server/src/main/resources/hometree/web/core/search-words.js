@@ -2,7 +2,16 @@
 // evaluate an ordinary rule. The rule matches whatever the words match as a rule, and more.
 /** With more, the rule could exceed the terms that an offline phone evaluates. */
 const MAX_WORD_COUNT = 8;
-const PLAIN_WORD = /^[\p{L}\p{N}][\p{L}\p{M}\p{N}'’-]*$/u;
+const TOKEN = /(?:"[^"]*"|\S)+/g;
+const PLAIN_WORD = /^(?!.*\.\.)[\p{L}\p{N}][\p{L}\p{M}\p{N}'’.-]*$/u;
+/** A tag, an excluded word, a quoted text, or a term with a key that may be inside of an OR. */
+const TERM =
+  /^(-?#|-)[\p{L}\p{N}][\p{L}\p{M}\p{N}_-]*$|^-?"[^"]+"$|^-?(?!match|show|clutter)[a-z]+:("[^"]+"|[^"()]*[^"()<>=.,])$/iu;
+/** The next word may be the unit or the rest of its value. */
+const OPEN_RANGE = /^-?(size|taken|modified):/i;
+const LABEL_BEFORE_TOKEN = /(?<!\S)(tag|device|volume):[^"\s]+\s+[\p{L}\p{N}]+(?!\S)/iu;
+/** The device also searches for such a text as one file name. */
+const FILE_NAME_END = /(?<!:\S*)\.\w+\s*$/;
 const OPERATOR = /^(or|and|not)$/i;
 const YEAR = /^(19[5-9]\d|20\d\d)$/;
 const NUMERIC_DATE = /^(\d{4})-(\d\d?)(?:-(\d\d?))?$/;
@@ -38,36 +47,67 @@ export const PICTURES_RULE = `kind:${PICTURE_KINDS}`;
  * @returns {Search}
  */
 export function interpretSearch(text) {
-  const words = text.trim().split(/,?\s+/);
-  const isPlain = words.every(isPlainWord);
+  const tokens = text.match(TOKEN)?.map((token) => token.replace(/(?<!:.*),$/, "")) ?? [];
+  const words = tokens.filter(isPlainWord);
+  const terms = tokens.filter((token) => !isPlainWord(token));
   const isTimeline = text.trim() === PICTURES_RULE;
-  const literal = { rule: text, folderRule: text, words: isPlain ? words : [], isTimeline };
-  if (!isPlain || words.length > MAX_WORD_COUNT) return literal;
+  const literal = { rule: text, folderRule: text, words: terms.length ? [] : words, isTimeline };
+  if (words.length > MAX_WORD_COUNT || (terms.length > 0 && !areTermsIndependent(tokens)))
+    return literal;
   const lowerCase = words.map((word) => word.toLowerCase());
   const date = findDate(lowerCase);
   const kindIndex = lowerCase.findIndex((word) => KINDS_BY_WORD.has(word));
   if (!date && kindIndex < 0) {
-    const rule = words.length > 1 ? words.map(buildWordTerm).join(" ") : text;
+    const isPhrase = words.length > 1 && terms.length === 0 && !FILE_NAME_END.test(text);
+    const rule = isPhrase ? words.map(buildWordTerm).join(" ") : text;
     return { ...literal, rule, folderRule: rule };
   }
   const isInterpreted = (/** @type {number} */ index) =>
     index === kindIndex ||
     FILLER_WORDS.includes(lowerCase[index] ?? "") ||
     (date !== null && index >= date.start && index < date.end);
-  const kinds = KINDS_BY_WORD.get(lowerCase[kindIndex] ?? "") ?? PICTURE_KINDS;
+  const hasKindTerm = kindIndex < 0 && terms.some((term) => /^(kind|ext):/i.test(term));
+  const kinds = hasKindTerm ? "" : (KINDS_BY_WORD.get(lowerCase[kindIndex] ?? "") ?? PICTURE_KINDS);
   const asText = words.filter((_, index) => isInterpreted(index)).map(quoteWord);
-  const asTerms = date ? `kind:${kinds} taken:${date.text}` : `kind:${kinds}`;
+  const asTerms = [kinds && `kind:${kinds}`, date && `taken:${date.text}`].filter(Boolean);
   const otherTerms = words.filter((_, index) => !isInterpreted(index)).map(buildWordTerm);
-  const folderRule = [...otherTerms, `(${asText.join(" ")} OR ${asTerms})`].join(" ");
-  const subject = `${kinds.replace(",", "s and ")}s`;
+  const meanings = `(${asText.join(" ")} OR ${asTerms.join(" ")})`;
+  const translation = [...otherTerms, meanings, ...terms].join(" ");
+  const otherMeaning = findOtherMeaning(text.trim());
+  const folderRule = otherMeaning ? `(${otherMeaning} OR ${translation})` : translation;
+  const subject = `${kinds.replace(",", "s and ") || "file"}s`;
   return {
     rule: `${folderRule} show:directories`,
     folderRule,
-    words,
+    words: literal.words,
     addition: date ? `${subject} from ${formatPeriod(date.text)}` : subject,
     // "taxes 2016" is as likely to mean a document.
-    isTimeline: kinds !== "document" && (kindIndex >= 0 || otherTerms.length === 0),
+    isTimeline: !hasKindTerm && kinds !== "document" && (kindIndex >= 0 || otherTerms.length === 0),
   };
+}
+
+/**
+ * As a rule, the words after a label may be a part of it, and no negation excludes a whole name.
+ * @param {string} text
+ */
+function findOtherMeaning(text) {
+  if (LABEL_BEFORE_TOKEN.test(text)) return text;
+  return /(?<!\S)-/.test(text) && !/[:"]/.test(text) ? `name:"${text}"` : null;
+}
+
+/**
+ * Returns whether the plain words among `tokens` can be translated without changing the others.
+ * @param {string[]} tokens
+ */
+function areTermsIndependent(tokens) {
+  return (
+    !FILE_NAME_END.test(tokens.join(" ")) &&
+    tokens.every(
+      (token, index) =>
+        isPlainWord(token) ||
+        (TERM.test(token) && !(OPEN_RANGE.test(token) && isPlainWord(tokens[index + 1] ?? ""))),
+    )
+  );
 }
 
 /**

@@ -10,7 +10,14 @@ import {
   createUserText,
   updateChildren,
 } from "../ui/dom.js";
-import { buildEdit, getRating, getTags, loadCopyEdits, scopeDetails } from "./entry-edits.js";
+import {
+  buildEdit,
+  editRemainingCopies,
+  getRating,
+  getTags,
+  loadCopyEdits,
+  scopeDetails,
+} from "./entry-edits.js";
 import { parseTags } from "./tag-text.js";
 import { createTextAttribute } from "./text-attribute.js";
 
@@ -63,6 +70,7 @@ export function createAttributeEditor(initialDetails, includesCopies) {
             {},
             { edits: [edit, ...(await loadCopyEdits(details, changes))] },
           );
+          await editRemainingCopies(details, changes);
           return true;
         } catch (error) {
           if (hasErrorCode(error, "edit_conflict")) return false;

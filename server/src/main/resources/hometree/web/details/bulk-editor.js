@@ -4,7 +4,7 @@ import { createField, createSelect } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createElement } from "../ui/dom.js";
 import { confirmEdit } from "../ui/edit-confirmation.js";
-import { buildEdit, getTags, loadCopyEdits } from "./entry-edits.js";
+import { buildEdit, editRemainingCopies, getTags, loadCopyEdits } from "./entry-edits.js";
 import { parseTags } from "./tag-text.js";
 
 /** @type {[string, string][]} */
@@ -49,6 +49,7 @@ export function openBulkEditor(entries) {
         edits.set(edit.id, edits.get(edit.id) ?? edit);
     }
     await sendEdits([...edits.values()]);
+    for (const entry of entries) await editRemainingCopies(entry, changes);
     confirmEdit(`Changed ${subject}`);
   }
 

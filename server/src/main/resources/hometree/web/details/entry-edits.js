@@ -1,6 +1,9 @@
 // In a virtual folder or a search, an entry stands for its copies and shows their tags and rating too.
-import { getJson, ignoreErrorCode } from "../core/api.js";
+import { getJson, ignoreErrorCode, sendJson } from "../core/api.js";
 import { DEVICES_PATH, foldCase, isWithin } from "../core/paths.js";
+
+/** The details list at most this many copies for one value. */
+const MAX_ANNOTATED_COPIES = 100;
 
 /**
  * Resolves to whether the entries of `source` stand for their copies. Those of a disk directory do
@@ -76,15 +79,35 @@ export function buildEdit({ id, tags, attribute_revisions: revisions }, changes)
  * @param {Details} details
  * @param {Changes} changes
  */
-export async function loadCopyEdits(details, { remove_tags: removedTags = [], set }) {
+export async function loadCopyEdits(
+  details,
+  { remove_tags: removedTags = [], set },
+  listedCopies = details.annotated_copies,
+) {
   const rating = set?.rating;
   if (removedTags.length === 0 && rating === undefined) return [];
-  const copies = await Promise.all(
-    details.annotated_copies.map(({ id }) => getJson("stat", { id })),
-  );
+  const copies = await Promise.all(listedCopies.map(({ id }) => getJson("stat", { id })));
   return copies.map((copy) => {
     const isShown = Number(copy.attributes.rating) === getRating(details);
     const isReplaced = rating === null || (rating !== undefined && isShown);
     return buildEdit(copy, { remove_tags: removedTags, set: isReplaced ? { rating } : {} });
   });
+}
+
+/**
+ * Continues the saved edits of `loadCopyEdits`: once the listed copies have lost a value, the
+ * details list the next ones that have it.
+ * @param {Details} details from before the edits
+ * @param {Changes} changes
+ */
+export async function editRemainingCopies(details, changes) {
+  const editedIds = new Set(details.annotated_copies.map(({ id }) => id));
+  while (editedIds.size >= MAX_ANNOTATED_COPIES) {
+    const { annotated_copies: copies } = await getJson("stat", { id: details.id });
+    const remaining = copies.filter(({ id }) => !editedIds.has(id));
+    const edits = await loadCopyEdits(details, changes, remaining);
+    if (edits.length === 0) return;
+    await sendJson("POST", "edits", {}, { edits });
+    for (const { id } of edits) editedIds.add(id);
+  }
 }
