@@ -64,3 +64,7 @@ Run 10, with 6% steal time, had 39 violations of P1, 183 of P2 and 2,686 of P4, 
 - A small device was killed by its cgroup with 508 MB of anonymous memory, on a maintenance thread, just after a partition had healed. That was not traced, and run 9 had no such exit.
 
 The first listings of 5 to 39 s in the final check were partly the checker's: its first listing has pages of 20 entries, with a pause of 10 ms each.
+
+## After the waits of 0.5.0
+
+**Question for a run on 32 cores.** What does a restored device lack, how long does it wait, and which kinds of request miss the deadlines of P2?

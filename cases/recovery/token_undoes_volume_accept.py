@@ -10,7 +10,6 @@ restart, a client that had seen a lost edit sends its session token. With --cont
 Cause (read in the code): RollbackStatus.reportWitness takes a token for evidence of a new restore, even if its stream
 ended before the recorded one, and openRestore clears the accepted volumes and the exhausted members.
 """
-# Expected failure: expected new.txt after `volume accept`
 
 import contextlib
 import http.client

@@ -4,8 +4,6 @@ Trigger: the device is stopped by SIGSTOP before `backup accept`. --control leav
 Cause: ApiRequest gives a change of a volume or a backup no read timeout, because it may wait for bulk work.
 """
 
-# Expected failure: was still waiting
-
 import signal
 import subprocess
 import sys

@@ -63,6 +63,10 @@ public final class BatchQueue {
     return streams.values().stream().flatMap(batches -> batches.values().stream()).toList();
   }
 
+  Stream<Id> streamRunEnds() {
+    return runEnds.stream();
+  }
+
   void add(Batch batch) {
     TreeMap<Long, Batch> batches =
         streams.computeIfAbsent(batch.getFirst().stream(), _ -> new TreeMap<>());

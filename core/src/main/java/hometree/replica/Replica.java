@@ -15,6 +15,7 @@ import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.StreamHeader;
+import hometree.model.VersionVector;
 import hometree.runtime.JobMonitor;
 import hometree.runtime.Pacer;
 import hometree.store.KeyValueStore;
@@ -741,6 +742,15 @@ public final class Replica {
     List<Id> blockers =
         receivedBatches.streamBlockers(snapshot::getSequence).limit(maxCount + 1L).toList();
     return unsavedBatches.isEmpty() && blockers.size() <= maxCount ? blockers : List.of(Id.NONE);
+  }
+
+  /** Returns the last changes of the batches of {@link #listBlockers}. For the apply thread. */
+  public VersionVector getUnappliedChanges() {
+    return VersionVector.of(
+        Stream.concat(
+                receivedBatches.streamRunEnds(),
+                unsavedBatches.values().stream().map(Batch::getLast))
+            .toList());
   }
 
   private void abandonCommit(

@@ -34,6 +34,9 @@ final class RestoreRecord {
   /** The lost changes of all settled restores, which are no evidence of another. */
   volatile VersionVector waived = VersionVector.EMPTY;
 
+  /** This device's streams that had ended when the restore was detected, each as a whole. */
+  volatile VersionVector endedStreams = VersionVector.EMPTY;
+
   /** Whether {@link #lost} may include other changes than those of scans. */
   volatile boolean mayLackEdits;
 
@@ -71,6 +74,7 @@ final class RestoreRecord {
       record.copyId = reader.readLong();
       record.lost = reader.readVector();
       record.waived = reader.readVector();
+      record.endedStreams = reader.readVector();
       record.mayLackEdits = reader.readBoolean();
       record.hadOtherMembers = reader.readBoolean();
       record.isRecoveredByBundle = reader.readBoolean();
@@ -92,6 +96,7 @@ final class RestoreRecord {
         .writeLong(copyId)
         .writeVector(lost)
         .writeVector(waived)
+        .writeVector(endedStreams)
         .writeBoolean(mayLackEdits)
         .writeBoolean(hadOtherMembers)
         .writeBoolean(isRecoveredByBundle)

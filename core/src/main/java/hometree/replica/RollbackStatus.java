@@ -169,7 +169,8 @@ public final class RollbackStatus {
     if (missing.isEmpty()) {
       return;
     }
-    if (record.phase == Phase.NONE || !mayBelongToRecord) {
+    if (record.phase == Phase.NONE
+        || !(mayBelongToRecord || missing.stream().allMatch(record.endedStreams::covers))) {
       openRestore();
     }
     if (record.phase == Phase.OPEN) {
@@ -200,6 +201,7 @@ public final class RollbackStatus {
     if (!hasOpenedRestore) {
       hasOpenedRestore = true;
       record.phase = Phase.OPEN;
+      record.endedStreams = findEndedStreams();
       record.isRecoveredByBundle = false;
       record.exhaustedMembers.clear();
       record.acceptedVolumes.clear();
@@ -343,18 +345,28 @@ public final class RollbackStatus {
   }
 
   private void settleRestore() {
+    if (hasPendingLoss()) {
+      LOG.warn(
+          "this device continues without the lost changes up to {}",
+          record.lost.getEntries().stream()
+              .filter(id -> !replica.getSnapshot().covers(id))
+              .toList());
+    }
     // A client's token may name a later change of a stream that ended before this run.
+    record.waived = record.waived.join(record.lost).join(findEndedStreams());
+    record.phase = Phase.SETTLED;
+    clearLoss();
+    isUnsaved = true;
+  }
+
+  private VersionVector findEndedStreams() {
     ReplicaSnapshot snapshot = replica.getSnapshot();
-    List<Id> endedStreams =
+    return VersionVector.of(
         snapshot.getFullVector().getEntries().stream()
             .map(Id::stream)
             .filter(stream -> isEndedOwnStream(snapshot, stream))
             .map(stream -> new Id(stream, Id.MAX_SEQUENCE))
-            .toList();
-    record.waived = record.waived.join(record.lost).join(VersionVector.of(endedStreams));
-    record.phase = Phase.SETTLED;
-    clearLoss();
-    isUnsaved = true;
+            .toList());
   }
 
   private boolean isEndedOwnStream(ReplicaSnapshot snapshot, long stream) {

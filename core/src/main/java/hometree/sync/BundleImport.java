@@ -159,7 +159,15 @@ final class BundleImport implements PeerLink {
   /** A bundle may be old, so it poses as recovering: it never ends a new device's recovery. */
   private Status createStatus(Probe probe) {
     return new Status(
-        replica.environment.wallClockMillis().getAsLong(), true, false, 0, 0, List.of(), probe);
+        replica.environment.wallClockMillis().getAsLong(),
+        true,
+        false,
+        0,
+        0,
+        List.of(),
+        VersionVector.EMPTY,
+        List.of(),
+        probe);
   }
 
   /** As for {@link Uploader}, a batch belongs to the range that holds its first change. */

@@ -12,6 +12,7 @@ import hometree.sync.peer.PeerLink;
 import hometree.sync.peer.PeerVector;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to a peer. {@link #receive} and {@link #close} are for the transport. Thread-safe,
@@ -119,11 +120,14 @@ public final class PeerSession {
     return state.get() instanceof Established established && !established.status().isRecovering();
   }
 
-  /** Returns {@link Status#blockers} of the latest status; without one, anything may be pending. */
-  List<Id> getBlockers() {
-    return state.get() instanceof Established established
-        ? established.status().blockers()
-        : List.of(Id.NONE);
+  /** Returns the peer's latest status, or null unless the session is established. */
+  @Nullable Status findStatus() {
+    return state.get() instanceof Established established ? established.status() : null;
+  }
+
+  List<DeviceId> getKnownMembers() {
+    Status status = findStatus();
+    return status == null ? List.of() : status.knownMembers();
   }
 
   boolean reportsFastLink() {

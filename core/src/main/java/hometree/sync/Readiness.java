@@ -33,6 +33,7 @@ final class Readiness {
       Recovery recovery,
       VectorExpander expander,
       StatusExchange statusExchange,
+      LinkDemand linkDemand,
       Compactor compactor) {
     this.replica = replica;
     this.environment = replica.environment;
@@ -40,7 +41,7 @@ final class Readiness {
     this.recovery = recovery;
     this.expander = expander;
     this.statusExchange = statusExchange;
-    catchUps = new CatchUpTracker(replica, sessions);
+    catchUps = new CatchUpTracker(replica, sessions, statusExchange, linkDemand);
     wasRecovering = recovery.isRecovering();
     salvageScheduler = new SalvageScheduler(replica, directory, compactor::requestCheckpoint);
     // A commit may supply what an orphaned batch waits for.

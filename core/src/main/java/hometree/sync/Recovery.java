@@ -103,6 +103,14 @@ final class Recovery {
     knownMembers = Set.copyOf(members);
   }
 
+  /** Returns the other members that this device knows from any source. */
+  Set<DeviceId> listKnownMembers() {
+    Set<DeviceId> members = new HashSet<>(knownMembers);
+    members.addAll(replica.getRollbackStatus().listOtherMembers());
+    members.remove(replica.getDeviceId());
+    return members;
+  }
+
   boolean isAwaitingPeer() {
     return state instanceof AwaitingPeer;
   }

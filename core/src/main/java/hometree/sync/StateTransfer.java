@@ -83,8 +83,13 @@ final class StateTransfer {
 
   /** Returns whether the running transfer, if any, includes the change {@code id}. */
   boolean willSupply(Id id) {
+    return getStagedVector().covers(id);
+  }
+
+  /** Returns the vector of the running transfer's checkpoint, or an empty one. */
+  VersionVector getStagedVector() {
     Installation staged = staging.findInstallation();
-    return isRunning() && staged != null && staged.getLastManifest().vector().covers(id);
+    return isRunning() && staged != null ? staged.getLastManifest().vector() : VersionVector.EMPTY;
   }
 
   /**

@@ -29,6 +29,7 @@ final class StatusExchange {
   private final List<PeerSession> sessions;
   private final Announcer announcer;
   private final Recovery recovery;
+  private final StateTransfer transfer;
 
   /** By peer, oldest first. */
   private final Map<PeerSession, Queue<PendingProbe>> pendingProbes = new HashMap<>();
@@ -36,7 +37,12 @@ final class StatusExchange {
   private final Set<PeerSession> peersToldOfBlockers = new HashSet<>();
 
   StatusExchange(
-      Replica replica, List<PeerSession> sessions, Announcer announcer, Recovery recovery) {
+      Replica replica,
+      List<PeerSession> sessions,
+      Announcer announcer,
+      Recovery recovery,
+      StateTransfer transfer) {
+    this.transfer = transfer;
     this.replica = replica;
     this.sessions = sessions;
     this.announcer = announcer;
@@ -114,6 +120,8 @@ final class StatusExchange {
         snapshot.getLeafHashSum(),
         snapshot.getChangeCount(),
         blockers,
+        replica.getUnappliedChanges().join(transfer.getStagedVector()),
+        recovery.isRecovering() ? List.copyOf(recovery.listKnownMembers()) : List.of(),
         probe);
   }
 

@@ -120,11 +120,19 @@ public final class SyncEngine {
     divergenceRepair = new DivergenceRepair(replica);
     statusPublisher = new StatusPublisher(replica, sessions, confirmations, transfer, forkDetector);
     expander = new VectorExpander(directory, this::handlePeerEntry);
-    statusExchange = new StatusExchange(replica, sessions, announcer, recovery);
+    statusExchange = new StatusExchange(replica, sessions, announcer, recovery, transfer);
     inbox = new Inbox(environment, uploader, new InboxHandler());
     linkDemand = new LinkDemand(replica, sessions, recovery);
     readiness =
-        new Readiness(replica, sessions, directory, recovery, expander, statusExchange, compactor);
+        new Readiness(
+            replica,
+            sessions,
+            directory,
+            recovery,
+            expander,
+            statusExchange,
+            linkDemand,
+            compactor);
     replica.setObserver(new Observer());
   }
 

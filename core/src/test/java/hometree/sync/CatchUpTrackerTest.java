@@ -14,7 +14,6 @@ import hometree.replica.RollbackStatus;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
 import hometree.sync.TestNetwork.Device;
-import hometree.testing.KnownIssues;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -43,9 +42,34 @@ class CatchUpTrackerTest {
   }
 
   @Test
+  void memberThatHasLeftCountsOnceAnotherHasSuppliedItsChanges() {
+    Device leaving = network.start(3);
+    addMembers(ready, leaving);
+    status.requestCatchUp();
+    network.connect(ready, leaving);
+    Id lastChange = network.createFiles(leaving, 100).getLast();
+    network.runFor(1000);
+    waiting.delayMillis = 300;
+    PeerSession session = network.connect(leaving, waiting).receiverSession;
+    network.runFor(500);
+    leaving.isRunning = false;
+    session.close();
+    network.runFor(5000);
+    assertThat(waiting.replica.getSnapshot().covers(lastChange)).isFalse();
+    assertThat(status.hasCaughtUpWith(leaving.replica.getDeviceId())).isFalse();
+
+    network.connect(waiting, ready);
+    network.runFor(5000);
+
+    assertThat(status.hasCaughtUpWithAll()).isTrue();
+    assertThat(waiting.replica.getSnapshot().covers(lastChange)).isTrue();
+  }
+
+  @Test
   void recoveringMemberCountsOnceAllMembersHaveAnsweredAtOnce() {
     Device recovering = startRestoredDevice(new Id(99, 1), new DeviceId(9, 9));
     addMembers(ready, recovering);
+    addRetiredMember(new DeviceId(9, 9));
     status.requestCatchUp();
 
     status.markCaughtUpWith(ready.replica.getDeviceId(), List.of());
@@ -59,9 +83,7 @@ class CatchUpTrackerTest {
     for (int millis = 0; millis < 3000 && !status.hasCaughtUpWithAll(); millis++) {
       network.runFor(1);
     }
-    KnownIssues.expectFailure(
-        "the end of the wait",
-        () -> assertThat(status.hasCaughtUpWithAll()).as("the end of the wait").isTrue());
+    assertThat(status.hasCaughtUpWithAll()).isTrue();
     assertThat(recovering.engine.isRecovering()).isTrue();
     assertThat(waiting.replica.getSnapshot().covers(lostChange)).isTrue();
   }
@@ -92,6 +114,11 @@ class CatchUpTrackerTest {
     Device restored = network.start(3, TestNetwork.copyStore(store));
     restored.engine.setKnownMembers(Set.of(holder));
     return restored;
+  }
+
+  private void addRetiredMember(DeviceId device) {
+    RecordKey key = RecordKey.ofHousehold(Fields.RETIRED_PREFIX + device);
+    network.write(waiting, transaction -> transaction.put(key, Body.ofText("")));
   }
 
   private void addMembers(Device... devices) {

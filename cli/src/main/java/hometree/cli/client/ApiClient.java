@@ -214,20 +214,10 @@ public final class ApiClient {
     if (requestToken != null) {
       connection.setRequestProperty(SessionGate.HEADER, requestToken);
     }
-    JsonNode body = request.getBody();
-    if (body != null) {
-      connection.setDoOutput(true);
-      connection.setRequestProperty("Content-Type", "application/json");
-      try (OutputStream output = connection.getOutputStream()) {
-        output.write(Json.formatJson(body).getBytes(UTF_8));
-      }
-    }
-    ApiRequest.Content content = request.getContent();
-    if (content != null) {
-      sendContent(connection, content);
-    }
-
-    int status = connection.getResponseCode();
+    int status =
+        request.getReadTimeout().isZero()
+            ? awaitStatusWhileAlive(connection, request)
+            : awaitStatus(connection, request);
     if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
       // The token is outdated, or another program has taken the port.
       throw new ConnectException("the token was refused");
@@ -240,6 +230,37 @@ public final class ApiClient {
       throw readProblem(connection, status);
     }
     return connection;
+  }
+
+  private int awaitStatusWhileAlive(HttpURLConnection connection, ApiRequest request)
+      throws IOException {
+    // Another client, so that a late reply does not replace the session token of this one.
+    LivenessMonitor monitor =
+        new LivenessMonitor(
+            connection, () -> create(home, null, false).sendRequest(ApiRequest.get("/v1/status")));
+    try (monitor) {
+      return awaitStatus(connection, request);
+    } catch (IOException e) {
+      throw monitor.hasTimedOut() ? new SocketTimeoutException("no reply to /v1/status") : e;
+    }
+  }
+
+  /** Sends the body of {@code request}, and returns the response's HTTP status code. */
+  private static int awaitStatus(HttpURLConnection connection, ApiRequest request)
+      throws IOException {
+    JsonNode body = request.getBody();
+    if (body != null) {
+      connection.setDoOutput(true);
+      connection.setRequestProperty("Content-Type", "application/json");
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(Json.formatJson(body).getBytes(UTF_8));
+      }
+    }
+    ApiRequest.Content content = request.getContent();
+    if (content != null) {
+      sendContent(connection, content);
+    }
+    return connection.getResponseCode();
   }
 
   private static void sendContent(HttpURLConnection connection, ApiRequest.Content content)

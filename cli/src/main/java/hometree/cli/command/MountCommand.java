@@ -2,7 +2,9 @@ package hometree.cli.command;
 
 import hometree.cli.client.ApiClient;
 import hometree.cli.client.ApiMountSource;
+import hometree.cli.output.CommandException;
 import hometree.cli.output.Logging;
+import hometree.model.ErrorCode;
 import hometree.mount.Mount;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,8 +34,7 @@ final class MountCommand implements Callable<Integer> {
     Logging.logToConsole(Level.INFO);
     Path mountPoint = context.parseLocalPath(directory);
     ApiClient client = context.getClient();
-    // Reports a stopped or recovering device here, where the message is visible.
-    client.statEntry("/");
+    reportDeviceState(client);
     try (ShutdownSignal shutdownSignal = new ShutdownSignal();
         Mount mount = context.getPlatform().mountTree(new ApiMountSource(client), mountPoint)) {
       context.getTerminal().printNotice("Mounted at " + mountPoint + ". Unmount it with Ctrl-C.");
@@ -49,5 +50,17 @@ final class MountCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** A mount can only answer {@code EIO}, so the cause is printed before it starts. */
+  private void reportDeviceState(ApiClient client) {
+    try {
+      client.statEntry("/");
+    } catch (CommandException e) {
+      if (!e.hasCode(ErrorCode.REPLICA_BEHIND)) {
+        throw e;
+      }
+      context.getTerminal().printNotice("The mount is unreadable for now: " + e.getMessage());
+    }
   }
 }

@@ -50,6 +50,8 @@ public sealed interface Message {
    * @param changeCount the number of changes in that vector
    * @param blockers what the batches wait for that the sender has received and not applied, at most
    *     {@link #MAX_BLOCKERS} changes; {@link Id#NONE} if one of them may wait for none
+   * @param unappliedChanges the last changes of those batches, and of a running state transfer
+   * @param knownMembers the members that the sender may be waiting for; empty unless it recovers
    */
   record Status(
       long wallClockMillis,
@@ -58,6 +60,8 @@ public sealed interface Message {
       long leafHashSum,
       long changeCount,
       List<Id> blockers,
+      VersionVector unappliedChanges,
+      List<DeviceId> knownMembers,
       Probe probe)
       implements Message {
     public static final int MAX_BLOCKERS = 16;

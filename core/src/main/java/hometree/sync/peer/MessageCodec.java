@@ -199,6 +199,8 @@ public final class MessageCodec {
         .writeLong(status.leafHashSum())
         .writeVarint(status.changeCount())
         .writeList(status.blockers(), ByteWriter::writeId)
+        .writeVector(status.unappliedChanges())
+        .writeList(status.knownMembers(), ByteWriter::writeDeviceId)
         .writeVarint(status.probe().ordinal());
   }
 
@@ -210,6 +212,8 @@ public final class MessageCodec {
         in.readLong(),
         in.readVarint(),
         in.readList(ByteReader::readId),
+        in.readVector(),
+        in.readList(ByteReader::readDeviceId),
         Probe.values()[in.readCount(Probe.values().length - 1)]);
   }
 

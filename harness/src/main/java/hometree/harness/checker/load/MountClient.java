@@ -46,7 +46,7 @@ public final class MountClient {
     random = device.plan.createRandom(device.index, "mount");
   }
 
-  /** Mounts the tree until this JVM exits. The command refuses a device that is recovering. */
+  /** Mounts the tree until this JVM exits. */
   void mountTree() {
     device.getProcess().waitUntilReady();
     ChildProcesses.startProcess(
