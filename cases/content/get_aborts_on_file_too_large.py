@@ -8,8 +8,6 @@ downloads with the bare message "File too large".
 --control sets no limit.
 """
 
-# Expected failure: get omitted
-
 import resource
 import subprocess
 

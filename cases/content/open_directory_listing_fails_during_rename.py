@@ -7,9 +7,6 @@ DirectoryHandle.rewindListing throws not_found, which leaves the loop that would
 --control renames another directory.
 """
 
-# Expected failure: the open directory failed
-# Attempts: 3
-
 import os
 import threading
 

@@ -7,9 +7,6 @@ Cause: LimitedProgramRunner recognises only the statuses 137 and 143. ffmpeg han
 --control sends no signal.
 """
 
-# Expected failure: is ready without the thumbnails
-# Attempts: 3
-
 import contextlib
 import os
 import signal

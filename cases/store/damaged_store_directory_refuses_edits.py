@@ -8,8 +8,6 @@ each write until both copies take it.
 --control damages the inode of `store-mirror/CURRENT` instead.
 """
 
-# Expected failure: refuses edits
-
 import subprocess
 
 from household import wait_until

@@ -6,6 +6,6 @@
 
 **Cause.** `RocksStoreCopy.replaceStore` can put the new copy only at the damaged path. By reading, a second repair fails likewise while `store.damaged-copy` holds a file that cannot be deleted.
 
-**Fix:** open.
+**Fix.** The copy continues in `NAME.relocated/`, and is created there from the other. An undeletable `store.damaged-copy` was not reproduced, and is unchanged.
 
 **Test.** `cases/store/damaged_store_directory_refuses_edits.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `GetCommand.runDownload` handles `FileSystemException`, but a failed write is a plain `IOException`.
 
-**Fix:** open.
+**Fix.** Every failure of the destination names its file, and the others are copied. Only a full disk ends the command early.
 
-**Test.** `cases/content/get_aborts_on_file_too_large.py` is an expected failure. It uses `RLIMIT_FSIZE`.
+**Test.** `cases/content/get_aborts_on_file_too_large.py`. It uses `RLIMIT_FSIZE`.

@@ -6,6 +6,6 @@
 
 **Cause.** `TreeFileSystem.readDirectory` finds the current path and then lists it. If the rename arrives in between, `DirectoryHandle.rewindListing` throws `not_found`, which leaves the loop that would follow the rename.
 
-**Fix:** open.
+**Fix.** After that failure, the directory is located again by its ID, and listed at its new path.
 
-**Test.** `cases/content/open_directory_listing_fails_during_rename.py` is an expected failure.
+**Test.** `cases/content/open_directory_listing_fails_during_rename.py`.

@@ -26,6 +26,12 @@ public final class DirectoryPaths {
         || (sessionToken != null && sessionToken.equals(directory.sessionToken))) {
       return directory.getPath();
     }
+    return locateDirectory(directory);
+  }
+
+  /** As {@link #findCurrentPath}, but always asks the source, as a failed request requires. */
+  public @Nullable String locateDirectory(Node directory) {
+    String sessionToken = source.getSessionToken();
     // The path comes first, because a directory in a virtual folder has several.
     String path = directory.getPath();
     if (!isAtPath(directory, path)) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs the programs of a search path under the resource limits of a POSIX shell. */
 public class LimitedProgramRunner implements ProgramRunner {
@@ -22,6 +23,9 @@ public class LimitedProgramRunner implements ProgramRunner {
 
   /** SIGKILL and SIGTERM come from outside, and so prove nothing about the decoded file. */
   private static final Set<Integer> TERMINATION_STATUSES = Set.of(128 + 9, 128 + 15);
+
+  /** ffmpeg handles SIGTERM and SIGINT, and then exits with a status that errors have too. */
+  private static final String FFMPEG_SIGNAL_MESSAGE = "Exiting normally, received signal";
 
   public static final long MAX_DATA_KIBIBYTES = 1 << 20;
 
@@ -54,17 +58,20 @@ public class LimitedProgramRunner implements ProgramRunner {
         new ProcessBuilder(command)
             .directory(directory.toFile())
             .redirectOutput(Redirect.DISCARD)
-            .redirectError(Redirect.DISCARD);
+            .redirectError(program == MediaProgram.FFMPEG ? Redirect.PIPE : Redirect.DISCARD);
     // libvips then uses one thread, and only the loaders that its authors fuzz.
     builder.environment().put("VIPS_CONCURRENCY", "1");
     builder.environment().put("VIPS_BLOCK_UNTRUSTED", "1");
     Process process = startLimitedProcess(builder);
+    CompletableFuture<String> lastMessage =
+        CompletableFuture.supplyAsync(() -> readLastMessage(process), Thread::startVirtualThread);
     try {
       process.getOutputStream().close();
       if (!process.waitFor(timeout)) {
         throw new IOException(name + " did not finish within " + timeout.toSeconds() + " s");
       }
-      if (TERMINATION_STATUSES.contains(process.exitValue())) {
+      if (TERMINATION_STATUSES.contains(process.exitValue())
+          || (process.exitValue() != 0 && lastMessage.join().startsWith(FFMPEG_SIGNAL_MESSAGE))) {
         throw new HometreeException(
             ErrorCode.OWNER_UNREACHABLE,
             name + " was terminated with status " + process.exitValue() + "; try again");
@@ -79,6 +86,10 @@ public class LimitedProgramRunner implements ProgramRunner {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  private static String readLastMessage(Process process) {
+    return process.errorReader().lines().reduce("", (_, line) -> line);
   }
 
   public String getFileName(MediaProgram program) {

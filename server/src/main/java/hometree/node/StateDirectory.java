@@ -33,6 +33,8 @@ public final class StateDirectory implements AutoCloseable {
   /** XFS refuses even a rename unless several hundred KiB are free. */
   private static final int RESERVE_BYTES = 1 << 20;
 
+  private static final String RELOCATED_SUFFIX = ".relocated";
+
   /** The entries that a device replaces or moves. */
   private static final List<String> RESERVED_NAMES =
       List.of(
@@ -124,11 +126,22 @@ public final class StateDirectory implements AutoCloseable {
   }
 
   Path getStorePath() {
-    return path.resolve("store");
+    return findCopyPath("store", "store-mirror");
   }
 
   Path getMirrorPath() {
-    return path.resolve("store-mirror");
+    return findCopyPath("store-mirror", "store");
+  }
+
+  /** A directory whose inode is damaged can be neither renamed nor deleted, so its copy moves. */
+  private Path findCopyPath(String name, String otherName) {
+    Path usual = path.resolve(name);
+    Path relocated = path.resolve(name + RELOCATED_SUFFIX);
+    boolean isUnreadable = !Files.exists(usual) && !Files.notExists(usual);
+    boolean hasOtherCopy =
+        Files.exists(path.resolve(otherName))
+            || Files.exists(path.resolve(otherName + RELOCATED_SUFFIX));
+    return Files.exists(relocated) || (isUnreadable && hasOtherCopy) ? relocated : usual;
   }
 
   Path getCachePath() {

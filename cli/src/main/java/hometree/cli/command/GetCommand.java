@@ -167,8 +167,8 @@ final class GetCommand implements Callable<Integer> {
    * Creates the directories in order, and copies the files concurrently until one fails for good.
    */
   private void runDownloads(List<Download> downloads, ProgressBar progress)
-      throws IOException, InterruptedException {
-    AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+      throws InterruptedException {
+    AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     try {
       for (Download download : downloads) {
         if (download.isDirectory() || isSingleEntry) {
@@ -184,7 +184,7 @@ final class GetCommand implements Callable<Integer> {
         SystemTaskRunner.BLOCKING_EXECUTOR.execute(() -> {
           try {
             runDownload(download, progress);
-          } catch (IOException | RuntimeException e) {
+          } catch (RuntimeException e) {
             failure.compareAndSet(null, e);
           } finally {
             window.endDownload(size);
@@ -194,15 +194,13 @@ final class GetCommand implements Callable<Integer> {
     } finally {
       window.awaitDownloads();
     }
-    if (failure.get() instanceof IOException e) {
-      throw e;
-    }
-    if (failure.get() instanceof RuntimeException e) {
-      throw e;
+    RuntimeException firstFailure = failure.get();
+    if (firstFailure != null) {
+      throw firstFailure;
     }
   }
 
-  private void runDownload(Download download, ProgressBar progress) throws IOException {
+  private void runDownload(Download download, ProgressBar progress) {
     try {
       if (download.isDirectory()) {
         OutputFile.createPrivateDirectory(download.target());
@@ -220,8 +218,8 @@ final class GetCommand implements Callable<Integer> {
       }
       // The files of other devices are still worth copying.
       reportUnavailable(e);
-    } catch (FileSystemException e) {
-      // The destination's file system may refuse only this name, as exFAT refuses a colon.
+    } catch (IOException e) {
+      // The destination may refuse only this file, as exFAT refuses a colon and FAT32 4 GiB.
       String message =
           "cannot save %s as %s: %s"
               .formatted(
@@ -230,7 +228,10 @@ final class GetCommand implements Callable<Integer> {
                   e instanceof NoSuchFileException
                       ? "its file system refuses that name, or its directory is gone"
                       : Formats.formatIoFailure(e));
-      if (download.path().equals(Entries.normalizePath(path))) {
+      boolean isDiskFull =
+          !(e instanceof FileSystemException)
+              && download.target().resolveSibling(".").toFile().getUsableSpace() < download.size();
+      if (isDiskFull || download.path().equals(Entries.normalizePath(path))) {
         throw new CommandException(message);
       }
       context.getTerminal().printError(message);

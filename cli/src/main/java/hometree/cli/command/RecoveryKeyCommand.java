@@ -8,6 +8,7 @@ import hometree.cli.client.ApiRequest;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Json;
 import hometree.model.ErrorCode;
+import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -137,6 +138,13 @@ final class RecoveryKeyCommand {
         throw new CommandException(
             "%s is in the volume \"%s\", which every device can read: choose another directory"
                 .formatted(file, volume.path("name").asText()));
+      }
+    }
+    for (Path root = directory; root != null; root = root.getParent()) {
+      if (Files.exists(root.resolve(VolumeRegistrar.MARKER_FILE))) {
+        throw new CommandException(
+            "%s is on %s, which has been added as a volume: choose another directory"
+                .formatted(file, root));
       }
     }
   }

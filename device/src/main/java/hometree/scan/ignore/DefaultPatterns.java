@@ -129,6 +129,8 @@ public record DefaultPatterns(IgnoreReason reason, PatternList patterns) {
           *.1pif
           *.keyx
           hometree-recovery-key*
+          recovery-key
+          recovery-key.txt
           *.2fas
           """;
 

@@ -297,8 +297,21 @@ final class TreeFileSystem {
     String path = request.node().getPath();
     do {
       directory.setPath(path);
-      if (position == 0) {
-        directory.rewindListing();
+      try {
+        if (position == 0) {
+          directory.rewindListing();
+        }
+      } catch (RuntimeException e) {
+        String currentPath =
+            source.isFileChange(e) ? directoryPaths.locateDirectory(request.node()) : path;
+        if (currentPath == null) {
+          return ENOENT;
+        }
+        if (currentPath.equals(path)) {
+          throw e;
+        }
+        path = currentPath;
+        continue;
       }
       directory.refreshAttributes(Math.max(0, position - DOT_ENTRY_COUNT));
       path = directoryPaths.findCurrentPath(request.node());
