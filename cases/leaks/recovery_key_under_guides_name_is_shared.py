@@ -8,7 +8,6 @@ Cause: DefaultPatterns has only `hometree-recovery-key*`, the name of the page's
 RecoveryKeyCommand.requireUnshared knows only the volumes that this device has attached at that time.
 --control gives the file the name of the page's download.
 """
-# Expected failure: laptop reads the recovery key
 
 from backups_support import write_files
 from guide_support import wait_for_content

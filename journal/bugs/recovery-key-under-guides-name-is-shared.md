@@ -4,4 +4,4 @@
 
 **Cause.** `DefaultPatterns` leaves out only `hometree-recovery-key*`, the name of the page's download. `RecoveryKeyCommand.requireUnshared` refuses only the volumes that this device has attached at that time.
 
-**Fix.** Open. **Test.** `cases/leaks/recovery_key_under_guides_name_is_shared.py`.
+**Fix.** The names `recovery-key` and `recovery-key.txt` are left out too, and `recovery-key create` refuses a directory below the marker of any volume. A key under a name of the user's choice is still shared if its disk becomes a volume later. **Test.** `cases/leaks/recovery_key_under_guides_name_is_shared.py`.

@@ -4,6 +4,7 @@ import hometree.media.thumbnail.MediaProgram;
 import hometree.media.thumbnail.ProgramRunner;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.runtime.SystemTaskRunner;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -64,7 +65,8 @@ public class LimitedProgramRunner implements ProgramRunner {
     builder.environment().put("VIPS_BLOCK_UNTRUSTED", "1");
     Process process = startLimitedProcess(builder);
     CompletableFuture<String> lastMessage =
-        CompletableFuture.supplyAsync(() -> readLastMessage(process), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> readLastMessage(process), SystemTaskRunner.BLOCKING_EXECUTOR);
     try {
       process.getOutputStream().close();
       if (!process.waitFor(timeout)) {
