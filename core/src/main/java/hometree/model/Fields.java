@@ -173,7 +173,7 @@ public final class Fields {
   public static final String INODE_EVIDENCE = "inode_evidence";
 
   /**
-   * On a volume without birth times: the serial of the file system that holds all of it, in
+   * On a volume with stable inodes: the serial of the file system that holds all of it, in
    * hexadecimal, or 0 if there is none.
    */
   public static final String DISK_SERIAL = "disk_serial";

@@ -553,7 +553,10 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       context.guard().allowClaims();
     }
     List<VolumePath> remounted = context.guard().getMounts().pollChanges();
-    long rootIdentity = context.guard().checkVolume().identity();
+    FileStatus rootStatus = context.guard().checkVolume();
+    if (!remounted.isEmpty()) {
+      context.guard().recordDiskSerial(rootStatus);
+    }
     resume();
     if (scheduler.isIdle()) {
       context.watcher().releaseExpiredWatches();
@@ -567,7 +570,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     if (context.guard().pollForeignScans()) {
       scheduler.requestForkRepair();
     } else if (root == null
-        || root.identity() != rootIdentity
+        || root.identity() != rootStatus.identity()
         || schedule.isRescanDue(context.report(), RescanInterval.getInterval(context))) {
       var _ = scheduler.requestFullPass(Pass.Kind.FULL);
     } else if (schedule.takeDueRetry()) {

@@ -45,6 +45,13 @@ public enum InodeEvidence {
     return property == null ? 0 : Long.parseUnsignedLong(property.body().decodeText(), 16);
   }
 
+  /** Returns false if the serials of two volumes show that their equal inodes are a coincidence. */
+  public static boolean mayShareDisk(ReplicaSnapshot snapshot, Id volume, Id otherVolume) {
+    long serial = volume.equals(otherVolume) ? 0 : findDiskSerial(snapshot, volume);
+    long otherSerial = serial == 0 ? 0 : findDiskSerial(snapshot, otherVolume);
+    return otherSerial == 0 || otherSerial == serial;
+  }
+
   /** Returns the value of {@link Fields#INODE_EVIDENCE}. An unknown one is {@link #INEXACT}. */
   public static InodeEvidence findRecorded(ReplicaSnapshot snapshot, Id volume) {
     Revision property = snapshot.findWinner(new RecordKey(volume, Fields.INODE_EVIDENCE));

@@ -89,6 +89,10 @@ public final class BaselineTable {
     slotsByIdentity = new SlotIndex(columnFactory);
   }
 
+  public Id getVolume() {
+    return volume;
+  }
+
   /** Returns the mutations that delete the stored baselines of {@code volume}. */
   public static List<Mutation> listDeletions(KeyValueStore store, Id volume) {
     List<Mutation> deletions = new ArrayList<>();

@@ -65,7 +65,7 @@ final class LinkGroupMerger {
   }
 
   private void mergeLinks(Id file, Baseline baseline) {
-    List<Id> candidates = disks.listEntries(baseline.identity());
+    List<Id> candidates = disks.listEntries(baselines.getVolume(), baseline.identity());
     if (candidates.size() < 2
         || !isLiveFile(file)
         || candidates.stream().noneMatch(other -> isInOtherGroup(other, file))) {

@@ -249,7 +249,7 @@ public final class AssumedSaves {
   }
 
   private static Stream<Id> streamLiveEntries(ScanContext context, long identity) {
-    return context.identities().getDisks().listEntries(identity).stream()
+    return context.identities().getDisks().listEntries(context.volume(), identity).stream()
         .filter(id -> !Records.isDeleted(context.getSnapshot(), id));
   }
 

@@ -302,6 +302,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   private @Nullable SizeAndTimeSearch prepareFullPass() {
     context.fileSystem().holdRoot();
     FileStatus root = context.guard().checkVolume();
+    context.guard().recordDiskSerial(root);
     markFindingsCurrentIfNone();
     mayHaveForks |= context.guard().pollForeignScans();
     context.report().startFullScan();

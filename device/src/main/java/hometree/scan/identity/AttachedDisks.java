@@ -32,8 +32,11 @@ public interface AttachedDisks {
     return false;
   }
 
-  /** Returns the entries, deleted ones included, that were last seen with {@code identity}. */
-  List<Id> listEntries(long identity);
+  /**
+   * Returns the entries, deleted ones included, that were last seen with {@code identity}, except
+   * those that are known to be on another disk than {@code volume}.
+   */
+  List<Id> listEntries(Id volume, long identity);
 
   /** Visits the identity of each entry of every attached volume. */
   void forEachIdentity(LongConsumer action);

@@ -14,6 +14,7 @@ import hometree.model.Volume;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.Matches.Evidence;
+import hometree.tree.copies.InodeEvidence;
 import hometree.tree.identity.Component;
 import java.util.EnumSet;
 import java.util.List;
@@ -61,7 +62,11 @@ final class ContentMatcher {
       return;
     }
     List<Source> strongest =
-        sources.streamByIdentity(context.disks().findIdentity(candidate.getId())).toList();
+        sources
+            .streamByIdentity(context.disks().findIdentity(candidate.getId()))
+            .filter(source ->
+                InodeEvidence.mayShareDisk(context.snapshot(), source.volume(), candidate.volume()))
+            .toList();
     for (Evidence evidence : EnumSet.range(Evidence.CONTENT_NAME_AND_DIRECTORY, Evidence.CONTENT)) {
       List<Source> matching =
           listMatchingSources(candidate, digest, evidence).stream()
@@ -98,7 +103,7 @@ final class ContentMatcher {
     return source.identity() == AttachedDisks.UNKNOWN_IDENTITY
         && source.volume().equals(other.volume())
         && source.modifiedMillis() == other.modifiedMillis()
-        && context.disks().listEntries(other.identity()).stream()
+        && context.disks().listEntries(other.volume(), other.identity()).stream()
                 .map(link -> snapshot.findRow(RecordKey.ofEntity(link)))
                 .filter(row -> context.roles().isCandidate(snapshot, row))
                 .count()

@@ -406,7 +406,7 @@ final class DirectoryMatcher {
 
   /** A directory has no hard links, so one whose inode has reappeared was not moved by copying. */
   private boolean isFoundByInode(Source source) {
-    return context.disks().listEntries(source.identity()).stream()
+    return context.disks().listEntries(source.volume(), source.identity()).stream()
         .map(id ->
             context.findCandidate(snapshot.findRow(RecordKey.ofEntity(id)), RecordType.DIRECTORY))
         .filter(Objects::nonNull)

@@ -249,7 +249,10 @@ final class KeptOriginalMatcher {
 
   /** The ID of a swapped file may have passed to a new hard link of it. */
   private boolean hasSwappedLink(Candidate successor, EntryHistory original) {
-    return context.disks().listEntries(context.disks().findIdentity(successor.getId())).stream()
+    return context
+        .disks()
+        .listEntries(successor.volume(), context.disks().findIdentity(successor.getId()))
+        .stream()
         .filter(link -> !link.equals(successor.getId()))
         .map(link ->
             context.findCandidate(snapshot.findRow(RecordKey.ofEntity(link)), RecordType.FILE))

@@ -117,8 +117,9 @@ final class MatchRound {
     }
     if (context.roles().isCandidate(snapshot, row)) {
       updateEvidence(snapshot.getTable().readWinner(row));
-      connectDisplacedLinks(row);
-      recordObservedLinks(row);
+      Id volume = VolumeRoles.findVolume(snapshot, record);
+      connectDisplacedLinks(volume, row);
+      recordObservedLinks(volume, row);
     } else {
       examineSource(record);
     }
@@ -173,7 +174,7 @@ final class MatchRound {
   }
 
   private void matchInode(Source source) {
-    for (Id entry : context.disks().listEntries(source.identity())) {
+    for (Id entry : context.disks().listEntries(source.volume(), source.identity())) {
       Candidate candidate =
           context.findCandidate(snapshot.findRow(RecordKey.ofEntity(entry)), source.type());
       if (candidate != null) {
@@ -186,11 +187,11 @@ final class MatchRound {
    * A new hard link takes the ID of a file that the scan does not find at its recorded path, as
    * when its directory has moved. The inode then turns up again at its former position.
    */
-  private void connectDisplacedLinks(int row) {
+  private void connectDisplacedLinks(Id volume, int row) {
     RecordTable table = snapshot.getTable();
     Id id = table.getRecordId(table.getRecord(row));
     long identity = context.disks().findIdentity(id);
-    for (Id other : context.disks().listEntries(identity)) {
+    for (Id other : context.disks().listEntries(volume, identity)) {
       Candidate link =
           other.equals(id)
               ? null
@@ -204,10 +205,10 @@ final class MatchRound {
     }
   }
 
-  private void recordObservedLinks(int row) {
+  private void recordObservedLinks(Id volume, int row) {
     Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
     long identity = context.disks().findIdentity(id);
-    context.disks().listEntries(identity).stream()
+    context.disks().listEntries(volume, identity).stream()
         .filter(other -> !other.equals(id))
         .map(other -> snapshot.findRow(RecordKey.ofEntity(other)))
         .flatMap(other -> Stream.ofNullable(context.findCandidate(other, RecordType.FILE)))

@@ -157,7 +157,7 @@ final class PathMatcher {
    * Returns whether the inode is beside {@code replacement} as its backup, and so has not moved.
    */
   private boolean isKeptAsBackup(Source source, Candidate replacement) {
-    return context.disks().listEntries(source.identity()).stream()
+    return context.disks().listEntries(source.volume(), source.identity()).stream()
         .map(id -> context.findCandidate(snapshot.findRow(RecordKey.ofEntity(id)), RecordType.FILE))
         .filter(Objects::nonNull)
         .map(backup -> backup.getWinner().body())
@@ -201,7 +201,7 @@ final class PathMatcher {
   private boolean isLinkOfOlderFile(Source source, Candidate candidate) {
     long identity = context.disks().findIdentity(candidate.getId());
     return identity != source.identity()
-        && context.disks().listEntries(identity).stream()
+        && context.disks().listEntries(candidate.volume(), identity).stream()
             .filter(link -> !link.equals(candidate.getId()))
             .map(link ->
                 context.findCandidate(snapshot.findRow(RecordKey.ofEntity(link)), RecordType.FILE))

@@ -264,7 +264,7 @@ final class ReplacedContentMatcher {
    */
   private boolean isSaveProvenByInode(Source source, byte[] replacedName) {
     byte[] name = source.path().getName().bytes();
-    return context.disks().listEntries(source.identity()).stream()
+    return context.disks().listEntries(source.volume(), source.identity()).stream()
         .map(id -> snapshot.findRow(RecordKey.ofEntity(id)))
         .filter(row -> row != RecordTable.NONE)
         .map(row -> EntryHistory.readFrom(snapshot.getTable(), row))
@@ -317,7 +317,7 @@ final class ReplacedContentMatcher {
           // The record of a hard link may not show a write in place yet.
           && !context
               .disks()
-              .listEntries(context.disks().findIdentity(source.id()))
+              .listEntries(source.volume(), context.disks().findIdentity(source.id()))
               .contains(candidate.getId())
           && candidate
               .history()

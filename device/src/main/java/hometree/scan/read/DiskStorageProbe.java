@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** Finds the storage of files on attached volumes, reading each volume's mounts once. */
 final class DiskStorageProbe implements LocalFiles.StorageProbe {
@@ -139,13 +138,8 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
         InodeEvidence.findRecorded(replica.getSnapshot(), volume) == InodeEvidence.EXACT
             ? null
             : findMounted(volume);
-    try {
-      if (fileSystem != null) {
-        VolumeOrigins.recordDiskSerial(replica, volume, fileSystem);
-      }
-    } catch (IOException e) {
-      LoggerFactory.getLogger(DiskStorageProbe.class)
-          .debug("cannot read the disk serial of volume {}: {}", volume, e.toString());
+    if (fileSystem != null) {
+      VolumeOrigins.tryRecordDiskSerial(replica, volume, fileSystem);
     }
   }
 

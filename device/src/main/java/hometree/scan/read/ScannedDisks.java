@@ -10,6 +10,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.identity.AttachedDisks;
 import hometree.scan.record.Records;
 import hometree.scan.status.VolumeStatus;
+import hometree.tree.copies.InodeEvidence;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,11 +69,11 @@ public final class ScannedDisks implements AttachedDisks {
   }
 
   @Override
-  public List<Id> listEntries(long identity) {
+  public List<Id> listEntries(Id volume, long identity) {
     var retiredVolumes = replica.getSnapshot().getHousehold().retiredVolumes();
     return scanners.values().stream()
         .filter(scanner -> !retiredVolumes.contains(scanner.getAttachment().volume()))
-        .flatMap(scanner -> scanner.getBaselines().findByIdentity(identity).stream())
+        .flatMap(scanner -> findEntries(scanner, volume, identity).stream())
         .sorted()
         .toList();
   }
@@ -88,10 +89,19 @@ public final class ScannedDisks implements AttachedDisks {
     for (ScannedVolume scanner : scanners.values()) {
       if (!scanner.getBaselines().equals(baselines)
           && (status.hasUniqueIdentity() || scanner.isRootOnMount(status.mountId()))) {
-        links.addAll(scanner.getBaselines().findByIdentity(identity));
+        links.addAll(findEntries(scanner, baselines.getVolume(), identity));
       }
     }
     return links;
+  }
+
+  private List<Id> findEntries(ScannedVolume scanner, Id volume, long identity) {
+    List<Id> entries = scanner.getBaselines().findByIdentity(identity);
+    return entries.isEmpty()
+            || InodeEvidence.mayShareDisk(
+                replica.getSnapshot(), volume, scanner.getAttachment().volume())
+        ? entries
+        : List.of();
   }
 
   @Override

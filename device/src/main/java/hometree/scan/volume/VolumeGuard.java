@@ -136,6 +136,13 @@ public final class VolumeGuard {
     return root;
   }
 
+  /** Records which disk the inodes below {@code root}, a result of {@link #checkVolume}, are on. */
+  public void recordDiskSerial(FileStatus root) {
+    if (root.hasUniqueIdentity()) {
+      VolumeOrigins.tryRecordDiskSerial(replica, attachment.volume(), fileSystem);
+    }
+  }
+
   /** Keeps a portable volume's bundle current. Call it after {@link #checkVolume} has succeeded. */
   public void updateBundle(boolean isUrgent) {
     if (isPortable()) {

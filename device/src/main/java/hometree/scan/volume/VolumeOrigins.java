@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Records which volumes may share a disk whose inode numbers cannot show that. */
 public final class VolumeOrigins {
@@ -61,7 +62,16 @@ public final class VolumeOrigins {
   }
 
   /** Records {@link Fields#DISK_SERIAL} of {@code fileSystem}, which must hold {@code volume}. */
-  public static void recordDiskSerial(Replica replica, Id volume, VolumeFileSystem fileSystem)
+  public static void tryRecordDiskSerial(Replica replica, Id volume, VolumeFileSystem fileSystem) {
+    try {
+      recordDiskSerial(replica, volume, fileSystem);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(VolumeOrigins.class)
+          .debug("cannot read the disk serial of volume {}: {}", volume, e.toString());
+    }
+  }
+
+  private static void recordDiskSerial(Replica replica, Id volume, VolumeFileSystem fileSystem)
       throws IOException {
     long serial = findBlockDevice(fileSystem).isEmpty() ? 0 : fileSystem.readDiskSerial();
     if (serial != InodeEvidence.findDiskSerial(replica.getSnapshot(), volume)) {

@@ -146,7 +146,7 @@ final class MatcherBenchmark implements AttachedDisks {
   public void forEachIdentity(LongConsumer action) {}
 
   @Override
-  public List<Id> listEntries(long identity) {
+  public List<Id> listEntries(Id volume, long identity) {
     return List.of();
   }
 
