@@ -15,6 +15,8 @@ type RequestOptions = {
   cache?: RequestCache;
   /** The caller dispatches the event `write` itself. */
   isSilent?: boolean;
+  /** A change of the member does not abort it at once. */
+  isUnrepeatable?: boolean;
   /** The request changes nothing. By default, that holds only for GET. */
   isRead?: boolean;
 };

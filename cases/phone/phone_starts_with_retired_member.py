@@ -7,8 +7,7 @@ Cause: web/offline/sync-member.js starts with the remembered member before the p
 covers the desktop's change, so the NAS refuses `lan/members`, the only answer that would name the retirement.
 """
 
-# Expected failure: the phone uses the retired desktop
-# Attempts: 3
+# Needs idle cores: the phone asks other members once the NAS has been silent for 0.8 s.
 
 import time
 

@@ -4,7 +4,6 @@ Trigger: the NAS answers its status, but a sync is silent while the page waits f
 holds both. --control does not hold the sync.
 Cause: after 0.8 s of silence web/offline/sync-member.js selects another member, which aborts every open request.
 """
-# Expected failure: although the NAS has saved it
 
 from household import wait_until
 from member_support import PAGE_SCRIPT, start_members

@@ -54,6 +54,9 @@ export function ignoreErrorCode(code) {
 /** Empty for the device that served the page; see offline/member-store.js for any other. */
 let memberPath = "";
 let memberRequests = new AbortController();
+/** Nothing sends these again, so the former member gets this long to answer them. */
+let unrepeatableRequests = new AbortController();
+const UNREPEATABLE_TIMEOUT_MILLIS = 20_000;
 
 export function getMemberPath() {
   return memberPath;
@@ -66,8 +69,12 @@ export function getMemberPath() {
 export function setMemberPath(path) {
   if (path === memberPath) return;
   memberPath = path;
-  memberRequests.abort(new ApiError("unreachable", "the device has stopped answering"));
+  const reason = new ApiError("unreachable", "the device has stopped answering");
+  const formerRequests = unrepeatableRequests;
+  memberRequests.abort(reason);
+  setTimeout(() => formerRequests.abort(reason), UNREPEATABLE_TIMEOUT_MILLIS);
   memberRequests = new AbortController();
+  unrepeatableRequests = new AbortController();
 }
 
 /**
@@ -112,17 +119,16 @@ export function sendRequest(method, operation, options) {
 export async function sendToDevice(
   method,
   operation,
-  { query, body, headers, signal, cache, isSilent, isRead = method === "GET" },
+  { query, body, headers, signal, cache, isSilent, isUnrepeatable, isRead = method === "GET" },
 ) {
   const sentToken = headers?.[SESSION_HEADER] ?? getSessionToken();
+  const memberSignal = (isUnrepeatable ? unrepeatableRequests : memberRequests).signal;
   let response;
   try {
     response = await fetch(buildUrl(operation, query), {
       method,
       body,
-      signal: IS_PAIRED
-        ? AbortSignal.any([memberRequests.signal, signal ?? memberRequests.signal])
-        : signal,
+      signal: IS_PAIRED ? AbortSignal.any([memberSignal, signal ?? memberSignal]) : signal,
       // A browser's cache shortens a range to the length of the version that it holds.
       cache: headers?.Range ? "no-store" : cache,
       headers: sentToken ? { ...headers, [SESSION_HEADER]: sentToken } : headers,

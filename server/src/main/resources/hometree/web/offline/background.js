@@ -23,7 +23,7 @@ import { deleteDataIfRevoked } from "./revocation.js";
 import { isSessionLost } from "./session-coverage.js";
 import { refreshStorageState, requestPersistence } from "./storage-manager.js";
 import { checkStore } from "./store-check.js";
-import { firstRequest, restoreSyncMember } from "./sync-member.js";
+import { firstRequest } from "./sync-member.js";
 import { routeRequest } from "./transport.js";
 import { isStoreVerified, storeState } from "./tree-store.js";
 import { loadManifest, peekManifest, releaseSecuredEdits, syncTree } from "./tree-sync.js";
@@ -75,7 +75,6 @@ export function isOnlineOnly() {
 /** Resolves once the first sync's request has left, which everything else on the page would delay. */
 export async function startOfflineSupport() {
   setTransport(addPhoneAvailability(routeRequest));
-  restoreSyncMember();
   subscribe("digest", () => changeCount++);
   const firstUpdate = Promise.withResolvers();
   subscribe(

@@ -56,8 +56,11 @@ async function selectMember() {
   const currentPath = getMemberPath();
   const currentProbe = probeMember(currentPath);
   if (await isPromptlyReady(currentProbe)) {
-    if (currentPath && (await isPromptlyReady(probeMember(PAIRED_DEVICE_PATH))))
-      returnToPairedDevice();
+    if (!currentPath) return;
+    const isPairedDeviceReady = await isPromptlyReady(probeMember(PAIRED_DEVICE_PATH));
+    const isRetired = !(await listMemberPaths()).includes(currentPath);
+    if (isRetired && getMemberPath() === currentPath) setMemberPath(PAIRED_DEVICE_PATH);
+    else if (isPairedDeviceReady) returnToPairedDevice();
     return;
   }
   const probes = (await listMemberPaths()).map((path) => ({
@@ -115,9 +118,24 @@ async function probeMember(path) {
       // Another member could give its own URL for a third one, and receive that one's token.
       return path ? members.filter(({ id }) => !json.retired_ids.includes(id)) : json.members;
     }).catch(() => null);
-    if (json.code === "replica_behind") return "behind";
+    if (json.code === "replica_behind") {
+      await removeRetiredMembers(path).catch(() => null);
+      return "behind";
+    }
     return response.ok || isRevoked || !path ? "ready" : "unavailable";
   } catch {
     return "unavailable";
   }
+}
+
+/**
+ * Asks without the session, because the change that the member `path` lacks may be a retired one's.
+ * @param {string} path
+ */
+async function removeRetiredMembers(path) {
+  const response = await fetch(buildUrl("lan/members", {}, path), {
+    signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS),
+  });
+  const { retired_ids: retiredIds = [] } = await response.json();
+  await updateMembers((members) => members.filter(({ id }) => !retiredIds.includes(id)));
 }

@@ -13,11 +13,8 @@ import { liveState, subscribe } from "../core/live.js";
 import { iterateFrames } from "./delta-frames.js";
 import { startDownload } from "./download.js";
 import { listMemberPaths } from "./member-store.js";
-import { getOwnPath } from "./pairing-owner.js";
 import { readManifest } from "./tree-store.js";
 
-/** In localStorage, the path of the member that has answered the last sync. */
-const MEMBER_KEY = `member:${getOwnPath()}`;
 /** A device can send these frames before it has derived any block. */
 const PREAMBLE_KEYS = ["header", "context", "folding"];
 /** These failures are not the member's own, or make the status select another member. */
@@ -41,11 +38,6 @@ document.addEventListener("visibilitychange", () => (coverage = null));
 /** Returns whether a sync is running, and the selected member is answering it. */
 export function isSyncReceiving() {
   return isReceiving;
-}
-
-/** Selects the member that has answered the last sync, because the paired device may still be off. */
-export function restoreSyncMember() {
-  if (navigator.serviceWorker?.controller) setMemberPath(localStorage[MEMBER_KEY] ?? "");
 }
 
 /**
@@ -91,15 +83,6 @@ function handleDownloadState(state) {
   isReceiving = state === "receiving";
   search.abort();
   if (state === "silent") selectOtherMember((search = new AbortController()).signal);
-  if (isReceiving) storeSyncMember();
-}
-
-function storeSyncMember() {
-  try {
-    localStorage[MEMBER_KEY] = getMemberPath();
-  } catch {
-    // With full or denied storage, the next start begins with the paired device.
-  }
 }
 
 /** @param {AbortSignal} signal */
@@ -112,7 +95,9 @@ async function selectOtherMember(signal) {
       .map((each) => probeSync(each, AbortSignal.any([signal, probes.signal])).then(() => each)),
   ).catch(() => null);
   probes.abort();
-  if (path !== null && !signal.aborted) setMemberPath(path);
+  if (path === null) return;
+  // A probe of the members may have learned of its retirement meanwhile.
+  if ((await listMemberPaths()).includes(path) && !signal.aborted) setMemberPath(path);
 }
 
 /**

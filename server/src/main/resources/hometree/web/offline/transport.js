@@ -158,7 +158,7 @@ async function sendUnqueuedWrite(method, operation, options) {
   // Only a delivery can name a queued edit as its base.
   if (requests.some((request) => request.base_deliveries.length > 0))
     for (const request of requests) await sendEdit(request, `${crypto.randomUUID()}/1`);
-  else response = await sendToDevice(method, operation, options);
+  else response = await sendToDevice(method, operation, { ...options, isUnrepeatable: true });
   // The write is saved, also in a browser that denies storage.
   if (operation !== "archive/selections")
     await Promise.allSettled([recordUnqueuedWrite(), saveSession()]);
