@@ -13,7 +13,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A program has copied a volume's current marker to another root, with only some of the files. */
 class CopiedMarkerTest extends ScanTestBase {
@@ -37,6 +40,29 @@ class CopiedMarkerTest extends ScanTestBase {
     Files.delete(disk.resolve("early"));
     laptop.rescan();
     assertMatchesDisk(laptop);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void fileThatArrivesWhileItsAbsenceIsCheckedKeepsItsId(int arrivalReadNumber) throws IOException {
+    attachFiles("early", "late");
+    Map<String, Id> expectedIds = laptop.listIds();
+    Path original = replaceDiskWithCopyWithout("late");
+    AtomicInteger readCount = new AtomicInteger();
+    laptop.faults.beforeReadingStatus =
+        path -> {
+          if (path.toString().equals("late") && readCount.incrementAndGet() == arrivalReadNumber) {
+            Files.copy(
+                original.resolve("late"), disk.resolve("late"), StandardCopyOption.COPY_ATTRIBUTES);
+          }
+        };
+
+    laptop.rescan();
+    laptop.rescan();
+
+    assertThat(disk.resolve("late")).exists();
+    assertThat(laptop.rescan().problems()).isEmpty();
+    assertThat(laptop.listIds()).isEqualTo(expectedIds);
   }
 
   @Test

@@ -221,17 +221,24 @@ final class MissingEntries {
                 hasUnverifiableBranches,
                 disk != null)
             .findDoubt();
+    if (doubt == null) {
+      return true;
+    }
+    FileStatus status = context.tryReadStatus(path);
     // An entry that is now ignored, or has given way to one of another type, has not vanished.
-    if (doubt == null
+    if ((status != null && status.type() != winner.body().type())
         || matcher.isIgnored(name, winner.body().type() == RecordType.DIRECTORY)
-        || context.tryReadStatus(path) != null
         || context.mirrorsHousehold(winner.body().parent())
         || context.mirrorsHousehold(winner.key().subject())) {
       return true;
     }
     if (disk != null) {
       disks.recordAbsence(disk);
-    } else {
+    }
+    if (status != null) {
+      return false; // A running copy has just written it.
+    }
+    if (disk == null) {
       withdrawCopies(winner.key().subject());
     }
     context
