@@ -101,12 +101,16 @@ final class Acceptor {
     try {
       Hello hello = Hello.read(connection);
       Refusal refusal = findRefusal(connection.getDevice(), hello);
+      if (refusal == Refusal.RETIRED) {
+        throw new RefusedException(
+            refusal, directory.getMembership().log().collectRetirementsOf(connection.getDevice()));
+      }
       if (refusal != null) {
         throw new RefusedException(refusal);
       }
       return hello;
     } catch (RefusedException e) {
-      connection.sendFrame(Hello.encodeRefusal(e.getRefusal()));
+      connection.sendFrame(Hello.encodeRefusal(e));
       throw e;
     }
   }

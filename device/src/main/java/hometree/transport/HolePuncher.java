@@ -89,8 +89,8 @@ final class HolePuncher {
     MeteredSocket socket = new MeteredSocket();
     try {
       scope.register(socket);
-      peer.sendMessage(
-          new RouteMessage.PunchAddress(attempt.token(), bindSocket(socket, peer, scope)));
+      Address publicAddress = bindSocket(socket, peer, scope);
+      peer.sendMessage(new RouteMessage.PunchAddress(attempt.token(), publicAddress));
       Address target = DialBack.awaitResult(peerAddress, TIMEOUT);
       InetAddress host =
           target
@@ -98,7 +98,7 @@ final class HolePuncher {
               .filter(LocalHosts::isPublic)
               .orElseThrow(() -> new IOException("address " + target + " is not public"));
       socket.connect(new InetSocketAddress(host, target.port()), (int) TIMEOUT.toMillis());
-      socket.markPunched();
+      socket.markPunched(publicAddress);
       return socket;
     } catch (IOException e) {
       socket.close();
@@ -124,6 +124,13 @@ final class HolePuncher {
       observer.bind(null);
       localPort = observer.getLocalPort();
       observed = relays.observeAddress(observer, TIMEOUT);
+    } catch (IOException e) {
+      // A cone NAT gives the link's port the same public address for every destination. The
+      // connection differs from the link as long as the peer dials from a new port.
+      MeteredSocket linkSocket = peer.findPunchedSocket().orElseThrow(() -> e);
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(linkSocket.getLocalPort()));
+      return linkSocket.getPunchedAddress();
     }
     if (!LocalHosts.isPublic(observed.getAddress())) {
       throw new IOException("the relay sees the address " + observed + ", which is not public");

@@ -353,7 +353,10 @@ final class LinkManager implements RouteService.Links {
       }
     } catch (RefusedException e) {
       if (e.getRefusal() == Refusal.RETIRED) {
-        store.recordVerdict(peer.getId(), true);
+        // A member that does not trust the recovery key still honours what the key has reversed.
+        Membership membership = directory.getMembership();
+        store.recordVerdict(
+            peer.getId(), !membership.log().hasReversed(e.getRetirements(), membership.retired()));
       }
       throw e;
     } finally {

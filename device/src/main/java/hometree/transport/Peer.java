@@ -4,6 +4,7 @@ import hometree.model.DeviceId;
 import hometree.sync.peer.PeerChannel;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.Link;
+import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.Traffic;
 import hometree.transport.membership.PeerDirectory;
 import hometree.transport.membership.Refusal;
@@ -53,6 +54,8 @@ final class Peer {
   /** The route on which a stream has last reached the device, since its last new link. */
   private volatile @Nullable Route provenRoute;
 
+  private volatile long provenNanos;
+
   /** When the newest probe or request that the device has answered was sent, on any route. */
   private volatile @Nullable Long answeredNanos;
 
@@ -98,7 +101,15 @@ final class Peer {
   }
 
   boolean hasPunchedLink() {
-    return listLinks().stream().anyMatch(link -> link.getConnection().getSocket().isPunched());
+    return findPunchedSocket().isPresent();
+  }
+
+  /** Returns the socket of a link that a simultaneous open has created. */
+  Optional<MeteredSocket> findPunchedSocket() {
+    return listLinks().stream()
+        .map(link -> link.getConnection().getSocket())
+        .filter(MeteredSocket::isPunched)
+        .findFirst();
   }
 
   boolean hasDirectLink() {
@@ -116,6 +127,7 @@ final class Peer {
 
   /** Like {@link #markDialable}, for a stream on {@code route}. */
   void markRouteProven(Route route) {
+    provenNanos = System.nanoTime();
     provenRoute = route;
     markDialable();
   }
@@ -134,14 +146,14 @@ final class Peer {
    * open stream has received anything meanwhile: those streams may fill a forwarder or a relay.
    */
   synchronized void recordDialFailure(long startNanos, boolean hasRacedAllRoutes) {
-    if (dialedNanos - startNanos < 0) {
+    if (provenNanos - startNanos < 0) {
       provenRoute = null;
-      if (hasRacedAllRoutes
-          && streams.stream()
-              .noneMatch(
-                  open -> !open.isClosed() && open.getSocket().hasReceivedSince(startNanos))) {
-        clearDialable();
-      }
+    }
+    if (dialedNanos - startNanos < 0
+        && hasRacedAllRoutes
+        && streams.stream()
+            .noneMatch(open -> !open.isClosed() && open.getSocket().hasReceivedSince(startNanos))) {
+      clearDialable();
     }
   }
 
@@ -251,6 +263,7 @@ final class Peer {
       replaced.close("replaced by a new connection");
     }
     connected = true;
+    provenNanos = System.nanoTime();
     provenRoute = link.getConnection().getDialedAddress() != null ? Route.DIRECT : null;
     if (link.getConnection().getSocket().isPunched()) {
       markDialable();

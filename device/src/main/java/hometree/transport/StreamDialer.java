@@ -201,9 +201,9 @@ final class StreamDialer {
       throws IOException {
     long startNanos = System.nanoTime();
     Connection connection =
-        dialer
-            .withScope(scope)
-            .connect(peer.getId(), addresses, timeout, () -> peer.markRouteProven(Route.DIRECT));
+        dialer.withScope(scope).connect(peer.getId(), addresses, timeout, peer::markDialable);
+    // Only after TLS, because another device may accept TCP connections at one of the addresses.
+    peer.markRouteProven(Route.DIRECT);
     return exchangeHellos(
         connection, peer, hello, timeout.minusNanos(System.nanoTime() - startNanos));
   }

@@ -96,8 +96,8 @@ public final class Transport implements ContentPeers, AutoCloseable {
   }
 
   /**
-   * Returns whether a member that is itself active has last refused this device as retired. Never
-   * blocks.
+   * Returns whether a member that is itself active has last refused this device as retired, on
+   * grounds that the recovery key has not reversed. Never blocks.
    */
   public boolean isReportedRetired() {
     return store.getRetirementReporters().stream().anyMatch(directory::isAuthorized);

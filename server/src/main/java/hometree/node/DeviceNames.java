@@ -29,9 +29,9 @@ final class DeviceNames {
     return normalized;
   }
 
-  /** Returns the active members called {@code name}, ignoring case and Unicode form. */
-  static List<Member> findActiveMembers(Household household, String name) {
-    return household.getActiveMembers().stream()
+  /** Returns the members called {@code name}, retired or not, ignoring case and Unicode form. */
+  static List<Member> findMembers(Household household, String name) {
+    return household.members().values().stream()
         .filter(member -> isSameName(member.name(), name))
         .toList();
   }

@@ -229,8 +229,10 @@ final class InvitationService {
     List<String> notices =
         renamed.stream()
             .map(existing ->
-                ("the earlier device \"%s\" is now called \"%2$s\"; if it will not return, run"
-                        + " \"hometree device retire %2$s\"")
+                ("the earlier device \"%s\" is now called \"%2$s\""
+                        + (household.isActive(existing.id())
+                            ? "; if it will not return, run \"hometree device retire %2$s\""
+                            : ""))
                     .formatted(member.name(), existing.name()))
             .toList();
     return new JoinMessages.Response(createIdentity(member), notices);
@@ -274,26 +276,28 @@ final class InvitationService {
 
   /**
    * Frees the name of {@code member}. A wiped device cannot be told from one that sleeps, so the
-   * earlier device is renamed, which loses nothing, and not retired, which is final.
+   * earlier device is renamed, which loses nothing, and not retired, which is final. A retired one
+   * is renamed too, because the tree lists it for as long as it has a volume.
    */
   private List<Member> renameMembersWithSameName(Household household, Member member) {
     List<Member> renamed = new ArrayList<>();
     int suffixNumber = 0;
-    for (Member existing : DeviceNames.findActiveMembers(household, member.name())) {
+    for (Member existing : DeviceNames.findMembers(household, member.name())) {
+      if (existing.id().equals(member.id()) && !existing.id().equals(replica.getDeviceId())) {
+        continue; // A repeated join, whose process may be registered with a relay.
+      }
       if (existing.id().equals(replica.getDeviceId()) || transport.isReachable(existing.id())) {
         throw new HometreeException(
             ErrorCode.ALREADY_EXISTS,
             "a running device is already called \"%s\": use the same code with another --name"
                 .formatted(existing.name()));
       }
-      if (!existing.id().equals(member.id())) {
-        String name;
-        do {
-          suffixNumber++;
-          name = existing.name() + "-old" + (suffixNumber == 1 ? "" : "-" + suffixNumber);
-        } while (!DeviceNames.findActiveMembers(household, name).isEmpty());
-        renamed.add(new Member(existing.id(), name, existing.publicKey()));
-      }
+      String name;
+      do {
+        suffixNumber++;
+        name = existing.name() + "-old" + (suffixNumber == 1 ? "" : "-" + suffixNumber);
+      } while (!DeviceNames.findMembers(household, name).isEmpty());
+      renamed.add(new Member(existing.id(), name, existing.publicKey()));
     }
     return renamed;
   }

@@ -143,6 +143,15 @@ public final class RecoveryService {
           "device \"%s\" was expelled for good: move its state directory away and join again"
               .formatted(device.name()));
     }
+    // An order names the statements that it reverses, and none is sent to the device it retires.
+    if (keyText != null
+        && device.retired()
+        && !devices.getMembership().retired().contains(device.id())) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "device \"%s\" has not received its own retirement and cannot reverse it: run this command on another device"
+              .formatted(device.name()));
+    }
     return issueOrder(Set.of(), Set.of(device.id()), keyText);
   }
 

@@ -212,6 +212,20 @@ class EnrolmentTest {
   }
 
   @Test
+  void retiredDevicesGiveUpTheirNameAndGetDistinctOnes() {
+    for (String home : List.of("first", "second")) {
+      join(home, createCode(nas), "laptop");
+      nas.retireDevice("laptop");
+    }
+
+    assertThat(join("third", createCode(nas), "laptop").notices())
+        .containsExactly("the earlier device \"laptop\" is now called \"laptop-old-2\"");
+    assertThat(nas.listDevices())
+        .extracting(DeviceStatus::name)
+        .containsExactly("laptop", "laptop-old", "laptop-old-2", "nas");
+  }
+
+  @Test
   void aMemberSyncsAlthoughItDoesNotKnowTheTimeZone() {
     writeHouseholdProperty(Fields.TIME_ZONE, Body.ofText("Europe/Renamed"));
     Node laptop = household.startMember(nas, "laptop");

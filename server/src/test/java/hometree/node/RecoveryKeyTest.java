@@ -119,7 +119,10 @@ class RecoveryKeyTest {
     retireNasFromStolenDevice();
     nas.getRecoveryService().expelDevices(List.of("stolen"), key);
     nas.setPaused(false);
-    waitUntil("the desktop has refused the NAS", nas::isRetired);
+    String refusal = "device \"desktop\" refused because this device is retired";
+    waitUntil(
+        "the desktop has refused the NAS", () -> nas.getStatus().warnings().contains(refusal));
+    assertThat(nas.isRetired()).isFalse();
 
     desktop.getRecoveryService().confirmKey(null, null);
 

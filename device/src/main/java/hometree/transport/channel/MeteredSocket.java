@@ -1,5 +1,6 @@
 package hometree.transport.channel;
 
+import hometree.transport.address.Address;
 import hometree.transport.route.Route;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
@@ -11,6 +12,7 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketImpl;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,7 +35,7 @@ public sealed class MeteredSocket extends Socket permits TunnelSocket {
   private final List<Consumer<MeteredSocket>> closeListeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isClosing = new AtomicBoolean();
   private final AtomicLong receivedBytes = new AtomicLong();
-  private volatile boolean isPunched;
+  private volatile @Nullable Address punchedAddress;
   private volatile long lastReadNanos;
   private volatile Route route = Route.DIRECT;
   private volatile LongConsumer arrivalListener = _ -> {};
@@ -70,11 +72,16 @@ public sealed class MeteredSocket extends Socket permits TunnelSocket {
 
   /** Returns whether both ends dialed, so that neither accepts further connections this way. */
   public boolean isPunched() {
-    return isPunched;
+    return punchedAddress != null;
   }
 
-  public void markPunched() {
-    isPunched = true;
+  /** Returns the public address of this end of a socket that {@link #isPunched}. */
+  public Address getPunchedAddress() {
+    return Objects.requireNonNull(punchedAddress);
+  }
+
+  public void markPunched(Address publicAddress) {
+    punchedAddress = publicAddress;
   }
 
   public long getReceivedBytes() {

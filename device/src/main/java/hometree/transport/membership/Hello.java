@@ -121,8 +121,12 @@ public record Hello(
     return admissions.write(writer).writeList(keyStatements, Statement::write).toByteArray();
   }
 
-  public static byte[] encodeRefusal(Refusal refusal) {
-    return startFrame().writeBoolean(false).writeByte(refusal.ordinal()).toByteArray();
+  public static byte[] encodeRefusal(RefusedException refused) {
+    ByteWriter writer = startFrame().writeBoolean(false).writeByte(refused.getRefusal().ordinal());
+    if (refused.getRefusal() == Refusal.RETIRED) {
+      writer.writeBytes(refused.getRetirements().encode());
+    }
+    return writer.toByteArray();
   }
 
   /**
@@ -141,7 +145,10 @@ public record Hello(
         throw RefusedException.ofVersion(version);
       }
       if (!reader.readBoolean()) {
-        throw new RefusedException(Refusal.values()[reader.readCount(Refusal.values().length - 1)]);
+        Refusal refusal = Refusal.values()[reader.readCount(Refusal.values().length - 1)];
+        throw refusal == Refusal.RETIRED
+            ? new RefusedException(refusal, RetirementNotice.decode(reader.readBytes()))
+            : new RefusedException(refusal);
       }
       return new Hello(
           Purpose.values()[reader.readCount(Purpose.values().length - 1)],

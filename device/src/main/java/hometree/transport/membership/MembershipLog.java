@@ -175,14 +175,57 @@ public record MembershipLog(
     Set<DeviceId> retired = new HashSet<>(order.expelled());
     unsigned.stream().filter(device -> !order.members().contains(device)).forEach(retired::add);
     enrolled.stream().filter(isRecognised.negate()).forEach(retired::add);
-    for (Statement statement : statements) {
-      if (statement.getClaim() instanceof Retirement retirement
-          && isRecognised.test(statement.getSigner())
-          && !order.reversed().contains(statement.getId())) {
-        retired.add(retirement.device());
-      }
-    }
+    streamRetirements(order).map(MembershipLog::getRetiredDevice).forEach(retired::add);
     return Set.copyOf(retired);
+  }
+
+  /** Returns the retirements that count under {@code order}. */
+  private Stream<Statement> streamRetirements(Order order) {
+    Predicate<DeviceId> isRecognised = createMemberFilter(order);
+    return statements.stream()
+        .filter(statement ->
+            statement.getClaim() instanceof Retirement
+                && isRecognised.test(statement.getSigner())
+                && !order.reversed().contains(statement.getId()));
+  }
+
+  private static DeviceId getRetiredDevice(Statement retirement) {
+    return ((Retirement) retirement.getClaim()).device();
+  }
+
+  /**
+   * Returns the retirements of {@code device} that count here, for its refusal. The notice is empty
+   * if only an order retires the device, or if they do not fit into a handshake.
+   */
+  public RetirementNotice collectRetirementsOf(DeviceId device) {
+    Order order = computeOrder();
+    RetirementNotice notice =
+        new RetirementNotice(
+            unsigned.contains(device) && !order.members().contains(device)
+                ? Set.of(device)
+                : Set.of(),
+            Set.of(),
+            streamRetirements(order)
+                .filter(statement -> getRetiredDevice(statement).equals(device))
+                .toList());
+    return notice.encode().length <= MAX_HANDSHAKE_BYTES ? notice : RetirementNotice.EMPTY;
+  }
+
+  /**
+   * Returns whether the trusted key has reversed all of {@code retirements}, which another device
+   * has returned from {@link #collectRetirementsOf}. A signer outside {@code retired} may have
+   * joined since the order, so its statement counts unless the order names it.
+   */
+  public boolean hasReversed(RetirementNotice retirements, Set<DeviceId> retired) {
+    Order order = uniteOrders(Order.EMPTY, this::isCurrentOrder);
+    Predicate<DeviceId> isRecognised = createMemberFilter(order);
+    return !(retirements.unsigned().isEmpty() && retirements.statements().isEmpty())
+        && order.members().containsAll(retirements.unsigned())
+        && retirements.statements().stream()
+            .allMatch(statement ->
+                order.reversed().contains(statement.getId())
+                    || (retired.contains(statement.getSigner())
+                        && !isRecognised.test(statement.getSigner())));
   }
 
   public Set<String> collectRevokedClients() {

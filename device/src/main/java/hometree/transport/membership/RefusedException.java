@@ -7,19 +7,26 @@ public final class RefusedException extends IOException {
   private static final long serialVersionUID = 1;
 
   private final Refusal refusal;
+  private final transient RetirementNotice retirements;
 
   public RefusedException(Refusal refusal) {
-    this(refusal, refusal.getExplanation());
+    this(refusal, RetirementNotice.EMPTY);
   }
 
-  private RefusedException(Refusal refusal, String explanation) {
+  public RefusedException(Refusal refusal, RetirementNotice retirements) {
+    this(refusal, retirements, refusal.getExplanation());
+  }
+
+  private RefusedException(Refusal refusal, RetirementNotice retirements, String explanation) {
     super("refused because " + explanation);
     this.refusal = refusal;
+    this.retirements = retirements;
   }
 
   static RefusedException ofVersion(long peerVersion) {
     return new RefusedException(
         Refusal.UNSUPPORTED_VERSION,
+        RetirementNotice.EMPTY,
         "it has peer protocol version %d and this device has version %d: upgrade hometree on %s device"
             .formatted(
                 peerVersion,
@@ -29,5 +36,10 @@ public final class RefusedException extends IOException {
 
   public Refusal getRefusal() {
     return refusal;
+  }
+
+  /** Returns the grounds of {@link Refusal#RETIRED}: {@link MembershipLog#collectRetirementsOf}. */
+  public RetirementNotice getRetirements() {
+    return retirements;
   }
 }

@@ -15,6 +15,8 @@ import java.util.Set;
  */
 public record RetirementNotice(
     Set<DeviceId> unsigned, Set<DeviceId> trusted, Collection<Statement> statements) {
+  static final RetirementNotice EMPTY = new RetirementNotice(Set.of(), Set.of(), Set.of());
+
   /** No replication message has this type. */
   private static final byte FRAME_TYPE = (byte) 0xfd;
 

@@ -291,6 +291,35 @@ class MembershipLogTest {
   }
 
   @Test
+  void refusalCountsUnlessTheKeyHasReversedAllOfItsGrounds() {
+    DeviceId owner = DEVICE_KEYS.getFirst().getDeviceId();
+    DeviceKey thief = DEVICE_KEYS.get(1);
+    DeviceKey member = DEVICE_KEYS.get(2);
+    Statement theft = sign(thief, new Retirement(owner, 0));
+    Statement mistake = sign(member, new Retirement(owner, 0));
+    Set<DeviceId> retired = Set.of(thief.getDeviceId());
+    Order order = new Order(Set.of(owner, member.getDeviceId()), retired, Set.of(mistake.getId()));
+    MembershipLog ordered = TRUSTING.addStatements(HOUSEHOLD, List.of(sign(RECOVERY_KEY, order)));
+    MembershipLog refuser =
+        MembershipLog.EMPTY
+            .addUnsigned(List.of(owner))
+            .addStatements(HOUSEHOLD, List.of(theft, mistake));
+    RetirementNotice grounds = refuser.collectRetirementsOf(owner);
+
+    assertThat(grounds.statements()).containsExactlyInAnyOrder(theft, mistake);
+    assertThat(ordered.hasReversed(grounds, retired)).isTrue();
+    assertThat(TRUSTING.hasReversed(grounds, retired)).isFalse();
+    assertThat(TRUSTING.addLocalOrder(order).hasReversed(grounds, retired)).isFalse();
+    assertThat(ordered.hasReversed(RetirementNotice.EMPTY, retired)).isFalse();
+    DeviceKey laterMember = DEVICE_KEYS.get(3);
+    for (DeviceKey signer : List.of(member, laterMember)) {
+      MembershipLog later =
+          refuser.addStatements(HOUSEHOLD, List.of(sign(signer, new Retirement(owner, 1))));
+      assertThat(ordered.hasReversed(later.collectRetirementsOf(owner), retired)).isFalse();
+    }
+  }
+
+  @Test
   void damagedOrForeignStatementIsRefused() {
     Order order = new Order(Set.of(new DeviceId(2, 2)), Set.of(new DeviceId(3, 3)), Set.of());
     List<Statement> offered =
