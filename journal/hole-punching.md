@@ -15,12 +15,4 @@ A NAT that answers an unsolicited SYN with a reset fails the attempt, and so doe
 
 ## Port mapping
 
-portmapper 2.0.6 speaks UPnP, NAT-PMP and PCP. It is no longer maintained, so its three dependencies are pinned at current releases. jUPnP needs Jetty 9 and has no NAT-PMP.
-The library runs its threads only while mapping is enabled. Its search is slow, because it waits for each protocol's timeouts.
-
-Mocks of PCP and UPnP, and Debian's miniupnpd 2.3.1, found two faults of the library:
-
-- It renews a PCP mapping with a new nonce, which RFC 6887 makes a router refuse, so the public address was lost at the first renewal. The mapping is now deleted and created again, and PCP is tried last.
-- It asks UPnP's IPv6 firewall for a pinhole to an IPv4 address. That service is now skipped.
-
-miniupnpd was found and understood the requests, but maps nothing on a reserved public address. So no mapping on a real router has been tested.
+See [its own file](port-mapping.md).

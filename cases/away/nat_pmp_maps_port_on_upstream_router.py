@@ -9,7 +9,6 @@ Cause (confirmed in the source of portmapper 2.0.6): NatPmpPortMapper.identify s
 addresses and uses any that answers. RFC 6886 section 3.2 sends only to the default gateway. RouterSession does not
 check that the mapper is that gateway.
 """
-# Expected failure: expected a refusal or a working address
 
 from away_support import Internet, create_namespace
 from gateway_support import Gateway
@@ -41,6 +40,8 @@ def find_violation(fixture: Fixture) -> str | None:
         host.run_ip("address add 192.168.68.2/24 dev eth0", "link set eth0 up", "route add default via 192.168.68.1")
     nas = fixture.start_device("nas", namespace=host)
     status, output = enable_remote(nas)
+    if status is None or (gateway.request_count and not IS_CONTROL):
+        return f"expected a refusal and no request to the outer router; got {gateway.request_count} requests: {output}"
     if status != 0:
         return f"expected a mapped port; got exit status {status}: {output}" if IS_CONTROL else None
     if not join_from_hotel(internet, nas):

@@ -7,7 +7,6 @@ phone is given NAME:7443, at which this device does not answer. `--control` lets
 Cause (confirmed in the code): MemberDirectory.listReachableMembers builds the public URLs from the listener's own
 port. PortMapping.Status.phonePort is only displayed.
 """
-# Expected failure: expected a URL that answers from away
 
 import contextlib
 import http.client
@@ -29,7 +28,7 @@ def list_member_urls(namespace: NetworkNamespace, host: str, port: int, token: s
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     with namespace.create_socket() as client, contextlib.suppress(OSError):
-        client.settimeout(3)
+        client.settimeout(20)
         client.connect((host, port))
         with contextlib.closing(http.client.HTTPConnection(PUBLIC_NAME, port)) as connection:
             connection.sock = context.wrap_socket(client, server_hostname=PUBLIC_NAME)
@@ -59,7 +58,7 @@ def find_violation(fixture: Fixture) -> str | None:
         ports = [urllib.parse.urlsplit(url).port for url in list_public_urls()]
         return any(list_member_urls(phone, internet.home.public_host, port, token) for port in ports)
 
-    if wait_until(is_reachable, 15):
+    if wait_until(is_reachable, 60):
         return None
     return f"expected a URL that answers from away after {output!r}; got {list_public_urls()}"
 

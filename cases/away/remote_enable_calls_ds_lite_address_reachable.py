@@ -6,7 +6,6 @@ relay" for other carrier-grade NATs. `--control` reports the shared address 100.
 
 Cause (confirmed in the code): LocalHosts.isPublic does not know 192.0.0.0/24.
 """
-# Expected failure: expected a refusal that advises a relay
 
 from away_support import Internet
 from network_support import IS_CONTROL, Fixture, run_case
@@ -15,10 +14,11 @@ from reports_support import UpnpRouter, enable_remote
 
 def find_violation(fixture: Fixture) -> str | None:
     internet = Internet(fixture)
-    UpnpRouter(internet.home).reported_host = "100.64.0.2" if IS_CONTROL else "192.0.0.2"
+    router = UpnpRouter(internet.home)
+    router.reported_host = "100.64.0.2" if IS_CONTROL else "192.0.0.2"
     status, output = enable_remote(internet.home.start_device("nas"))
-    if status and "relay" in output:
-        return None
+    if status and "behind another NAT: use a relay" in output:
+        return f"expected no open port after the refusal; got {router.mappings}" if router.mappings else None
     return f"expected a refusal that advises a relay; got exit status {status}: {output}"
 
 

@@ -1,4 +1,4 @@
-"""`remote enable` searches for up to a minute and maps the port (RTE1, docs/guides/away.md#a-mapped-port).
+"""`remote enable` maps the port, whatever else answers SSDP (RTE1, docs/guides/away.md#a-mapped-port).
 
 Trigger: the home has IPv6, and a television answers the SSDP search on ff02::c with its link-local LOCATION, as
 UPnP's IPv6 annex specifies. The router has working UPnP, but the command never returns and no port is mapped. Another
@@ -10,8 +10,6 @@ every address, and connects from a global address to the link-local one without 
 only thread of NetworkRunnable. PortMapping.updateMappings does not catch the unchecked exception that follows, so the
 state stays "pending", for which RemoteCommand.applySetting waits without a timeout.
 """
-# Expected failure: expected a mapped port
-# Attempts: 8
 
 import contextlib
 import socket

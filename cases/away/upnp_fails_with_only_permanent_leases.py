@@ -8,7 +8,6 @@ permanent mapping would outlive the 20 minutes of RTE3. `--control` accepts limi
 Cause (confirmed in the source of portmapper 2.0.6): PortMapperUpnpIgdPortMapper.oldMapPort discards the SOAP fault,
 cannot send a lease of 0, and throws without a message, which RouterSession.mapPort prints.
 """
-# Expected failure: expected a mapped port
 
 import re
 
@@ -19,9 +18,11 @@ from reports_support import UpnpRouter, find_mapping_violation
 
 def find_violation(fixture: Fixture) -> str | None:
     internet = Internet(fixture)
-    UpnpRouter(internet.home, has_only_permanent_leases=not IS_CONTROL)
+    router = UpnpRouter(internet.home, has_only_permanent_leases=not IS_CONTROL)
     violation = find_mapping_violation(internet, internet.home.start_device("nas"))
     names_cause = violation and not IS_CONTROL and re.search(r"permanent|\blease", violation, re.IGNORECASE)
+    if names_cause and router.mappings:
+        return f"expected no open port after the refusal; got {router.mappings}"
     return None if names_cause else violation
 
 

@@ -6,6 +6,7 @@ miniupnpd cannot stand in for them, because it maps no port on a reserved public
 import contextlib
 import http.server
 import re
+import select
 import socket
 import struct
 import threading
@@ -17,6 +18,7 @@ NAT_PMP_PORT = 5351
 PROTOCOLS_BY_OPCODE = {1: "udp", 2: "tcp"}
 EXTERNAL_PORT_OFFSET = 20_000
 LEASE_S = 4
+IDLE_TIMEOUT_S = 5
 SSDP_GROUP, SSDP_PORT = "239.255.255.250", 1900
 UPNP_SERVICE = "urn:schemas-upnp-org:service:WANIPConnection:1"
 UPNP_DESCRIPTION = f"""<?xml version="1.0"?><root xmlns="urn:schemas-upnp-org:device-1-0"><device><serviceList><service>
@@ -121,6 +123,8 @@ class UpnpGateway(Gateway):
 
             def send_body(self, body: str) -> None:
                 self.wfile.write(f"HTTP/1.1 200 OK\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+                # Closes the connection unannounced, at the latest when a client tries to reuse it.
+                select.select([self.connection], [], [], IDLE_TIMEOUT_S)
 
         self.server = http.server.ThreadingHTTPServer((f"{site.subnet}.1", 0), Handler, bind_and_activate=False)
         self.server.socket.close()

@@ -66,7 +66,7 @@ FAULTS = {
         "device/src/main/java/hometree/backup/ClockReadings.java", "return findAgreedDay() - ",
         "return toUtcDay(hostMillis) - ", "drive", "", "check_expiry"),
     "never-renew-mapping": Fault(
-        "device/src/main/java/hometree/transport/mapping/PortMapping.java", "router.getLeaseSeconds() / 2", "300",
+        "device/src/main/java/hometree/transport/mapping/PortMapping.java", "leaseSeconds / 2", "300",
         "mapping", "restart_router", "check_recoveries", 100),
     "apply-edits-separately": Fault(
         "server/src/main/java/hometree/api/endpoint/EditEndpoints.java", "editsWithCopies.add(edit);",

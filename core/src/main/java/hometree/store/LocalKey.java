@@ -29,6 +29,7 @@ public enum LocalKey {
   CACHE_SETTINGS(KeySpace.CONTENT, 's'),
   UNLISTED_REVISION(KeySpace.CONTENT, 'u'),
   MANUAL_ADDRESSES(KeySpace.NODE, 'A'),
+  PORT_LEASES(KeySpace.NODE, 'L'),
   PORT_MAPPING(KeySpace.NODE, 'M'),
   INVITATION_RELAYS(KeySpace.NODE, 'R'),
   LOCAL_ACCOUNT(KeySpace.NODE, 'U'),

@@ -85,6 +85,10 @@ final class Listener implements AutoCloseable {
     return prober;
   }
 
+  InetSocketAddress getBoundAddress() {
+    return new InetSocketAddress(serverSocket.getInetAddress(), getPort());
+  }
+
   int getPort() {
     return serverSocket.getLocalPort();
   }

@@ -59,7 +59,8 @@ public final class Transport implements ContentPeers, AutoCloseable {
       DeviceId household,
       AdmissionChain admissions,
       KeyValueStore keyValueStore,
-      TransportOptions options) {
+      TransportOptions options,
+      PortMapping.GatewayFinder gateways) {
     localDevice = tls.getKey().getDeviceId();
     store = new TransportStore(keyValueStore);
     paused = store.readPaused();
@@ -71,7 +72,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
         options.discovery()
             ? new Discovery(localDevice, listener.getPort(), links::handleDiscovered)
             : null;
-    mapping = new PortMapping(store, listener.getPort(), Scheduler.ofSystem());
+    mapping = new PortMapping(store, listener.getBoundAddress(), gateways, Scheduler.ofSystem());
     network = new NetworkWatcher(links, listener, directory, discovery, mapping::requestRenewal);
   }
 

@@ -17,6 +17,7 @@ import hometree.transport.tls.Tls;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,7 +55,7 @@ public final class TestEndpoint implements TransportHandler, AutoCloseable {
     this.key = key;
     this.id = key.getDeviceId();
     this.store = store;
-    transport = new Transport(new Tls(key), household, admissions, store, options);
+    transport = new Transport(new Tls(key), household, admissions, store, options, Optional::empty);
   }
 
   TestEndpoint(DeviceKey key, DeviceId household) {

@@ -12,12 +12,14 @@ import hometree.runtime.PageMemory;
 import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,9 @@ public interface Platform {
   default AutoCloseable watchRoutes(Runnable listener) throws IOException {
     return () -> {};
   }
+
+  /** Returns the next hop of the preferred IPv4 default route that has one. May block. */
+  Optional<InetAddress> findDefaultGateway() throws IOException;
 
   /** Returns whether the system reports the network of the default route as metered. May block. */
   default boolean isNetworkMetered() {

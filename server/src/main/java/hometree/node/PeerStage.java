@@ -35,7 +35,8 @@ record PeerStage(
                 identity.household(),
                 identity.admissions(),
                 storage.store(),
-                options));
+                options,
+                Platform.detectPlatform()::findDefaultGateway));
     DeviceRegistry devices =
         new DeviceRegistry(replica, engine, identity, key, transport, storage.directory());
     RecoveryService recovery = new RecoveryService(replica, devices, key);

@@ -19,6 +19,7 @@ import hometree.transport.tls.Tls;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,8 @@ class InvitationClockTest extends ManualClockFixture {
           household,
           AdmissionChain.EMPTY,
           replica.getStore(),
-          TransportOptions.ofLoopback());
+          TransportOptions.ofLoopback(),
+          Optional::empty);
   private final SessionGate gate =
       new SessionGate(replica, new SyncEngine(replica), household, Duration.ZERO);
   private InvitationService invitations = openService();

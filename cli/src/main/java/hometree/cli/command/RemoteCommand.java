@@ -40,7 +40,11 @@ final class RemoteCommand {
 
   @Command(name = "disable", description = "Remove the mappings from the router.")
   void disableMapping() {
-    context.printResult(applySetting(new ApiRequest("DELETE", PATH)), "Port mapping is off.");
+    JsonNode mapping = applySetting(new ApiRequest("DELETE", PATH));
+    if (mapping.hasNonNull("error")) {
+      throw new CommandException("port mapping is off, but " + mapping.path("error").asText());
+    }
+    context.printResult(mapping, "Port mapping is off.");
   }
 
   @Command(name = "status", description = "Show how this device can be reached from away.")

@@ -50,7 +50,11 @@ public final class LocalHosts {
     byte[] bytes = host.getAddress();
     boolean isCarrierGrade = bytes.length == 4 && bytes[0] == 100 && (bytes[1] & 0xc0) == 64;
     boolean isUniqueLocal = bytes.length == 16 && (bytes[0] & 0xfe) == 0xfc;
+    // 192.0.0.0/24 (RFC 6890) includes the router's end of a Dual-Stack Lite tunnel.
+    boolean isProtocolAssignment =
+        bytes.length == 4 && bytes[0] == (byte) 192 && bytes[1] == 0 && bytes[2] == 0;
     return !isCarrierGrade
+        && !isProtocolAssignment
         && !isUniqueLocal
         && !host.isSiteLocalAddress()
         && !host.isLinkLocalAddress()

@@ -11,10 +11,12 @@ import hometree.transport.address.MappingScope;
 import hometree.transport.address.RelayUrl;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class TransportStore {
   private static final byte[] INVITATION_RELAYS_KEY = LocalKey.INVITATION_RELAYS.getKey();
 
   private static final byte[] MAPPING_KEY = LocalKey.PORT_MAPPING.getKey();
+  private static final byte[] LEASES_KEY = LocalKey.PORT_LEASES.getKey();
 
   /** An address that a person has given for a device. */
   private record ManualAddress(DeviceId device, Address address) {}
@@ -74,6 +77,7 @@ public final class TransportStore {
             MANUAL_ADDRESSES_KEY,
             INVITATION_RELAYS_KEY,
             MAPPING_KEY,
+            LEASES_KEY,
             startContactKey().toByteArray())
         .anyMatch(prefix -> KeyValueStore.hasPrefix(key, prefix));
   }
@@ -97,6 +101,22 @@ public final class TransportStore {
   @SuppressWarnings("EnumOrdinal")
   public void writeMappingScope(MappingScope scope) {
     store.putDurably(MAPPING_KEY, new byte[] {(byte) scope.ordinal()});
+  }
+
+  public <T> List<T> readLeases(Function<ByteReader, T> leaseReader) {
+    return readList(LEASES_KEY, leaseReader);
+  }
+
+  /** Writes durably if {@code leases} have changed. A full disk must not end the port mapping. */
+  public <T> void writeLeases(List<T> leases, BiConsumer<ByteWriter, T> leaseWriter) {
+    byte[] value = new ByteWriter().writeList(leases, leaseWriter).toByteArray();
+    try {
+      if (!Arrays.equals(value, store.get(LEASES_KEY))) {
+        store.putDurably(LEASES_KEY, value);
+      }
+    } catch (HometreeException e) {
+      LoggerFactory.getLogger(TransportStore.class).debug("cannot save the port mappings", e);
+    }
   }
 
   /** Returns the port of the previous run, or 0. */

@@ -14,10 +14,12 @@ import hometree.runtime.PageMemory;
 import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,11 @@ public final class LinuxPlatform implements Platform {
   @Override
   public PageMemory getPageMemory() {
     return hasKnownSyscallNumbers() ? new LinuxPageMemory() : PageMemory.PORTABLE;
+  }
+
+  @Override
+  public Optional<InetAddress> findDefaultGateway() throws IOException {
+    return LinuxRouteTable.findDefaultGateway();
   }
 
   @Override

@@ -14,9 +14,11 @@ import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.lang.foreign.Linker;
 import java.lang.foreign.SymbolLookup;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,11 @@ public final class MacOsPlatform implements Platform {
   @Override
   public DirectoryHandle openDirectory(Path directory) throws IOException {
     return MacOsDirectoryHandle.openDirectory(directory, MacOsDirectoryHandle.OpenFlags.DARWIN);
+  }
+
+  @Override
+  public Optional<InetAddress> findDefaultGateway() throws IOException {
+    return MacOsRouteTable.findDefaultGateway();
   }
 
   @Override

@@ -45,6 +45,7 @@ public enum Win32 {
   GetExtendedTcpTable("iphlpapi"),
   GetFileInformationByHandle,
   GetFileInformationByHandleEx,
+  GetIpForwardTable("iphlpapi"),
   GetOverlappedResult,
   GetTokenInformation("advapi32"),
   GetVolumeInformationByHandleW,

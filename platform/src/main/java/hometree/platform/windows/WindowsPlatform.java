@@ -13,9 +13,11 @@ import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** 64-bit Windows, which has no mount. */
@@ -56,6 +58,11 @@ public final class WindowsPlatform implements Platform {
   @Override
   public DirectoryHandle openDirectory(Path directory) throws IOException {
     return WindowsDirectoryHandle.openDirectory(directory);
+  }
+
+  @Override
+  public Optional<InetAddress> findDefaultGateway() throws IOException {
+    return WindowsRouteTable.findDefaultGateway();
   }
 
   @Override

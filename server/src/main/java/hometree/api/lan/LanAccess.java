@@ -197,13 +197,15 @@ public final class LanAccess implements AutoCloseable {
    */
   List<ReachableMember> listReachableMembers(@Nullable String token) {
     Listening current = listening;
+    int mappedPort = node.getRouteSettings().getPortMapping().getStatus().phonePort();
     return current == null
         ? List.of()
         : settings.clients().stream()
             .filter(client -> client.credential().token().equals(token))
             .flatMap(client ->
                 directory
-                    .listReachableMembers(settings, client, current.getAuthority().get())
+                    .listReachableMembers(
+                        settings, client, current.getAuthority().get(), mappedPort)
                     .stream())
             .toList();
   }

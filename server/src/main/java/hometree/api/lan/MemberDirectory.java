@@ -82,15 +82,23 @@ final class MemberDirectory {
     }
   }
 
-  /** Returns the other members, and this one under its public names, for a phone that is away. */
+  /**
+   * Returns the other members, and this one under its public names, for a phone that is away.
+   *
+   * @param mappedPort the external port that the router has mapped to the listener, or 0
+   */
   List<ReachableMember> listReachableMembers(
-      LanSettings settings, PairedClient client, CertificateAuthority authority) {
+      LanSettings settings, PairedClient client, CertificateAuthority authority, int mappedPort) {
     Listener own = records.findListener(self);
     List<String> publicUrls =
         own == null
             ? List.of()
             : listPublicNames(settings).stream()
-                .map(name -> "https://" + new Address(name, own.port()))
+                .flatMap(name ->
+                    Stream.of(mappedPort, own.port())
+                        .filter(port -> port != 0)
+                        .distinct()
+                        .map(port -> "https://" + new Address(name, port)))
                 .toList();
     Stream<ReachableMember> others =
         listOtherListeners().stream()
