@@ -7,7 +7,6 @@ Cause: RecoveryService.confirmKey trusts any well-formed fingerprint, which has 
 a trusted key needs that key's file, which does not exist.
 --control types the fingerprint correctly.
 """
-# Expected failure: the right fingerprint is refused after a mistyped one
 
 from household import wait_for_convergence
 from network_support import IS_CONTROL, Fixture, run_case

@@ -4,4 +4,4 @@
 
 **Cause.** `RecoveryService.confirmKey` trusts any 32 digits, and every way to change a trusted key needs that key's file.
 
-**Fix.** Open. **Test.** `cases/access/mistyped_fingerprint_is_trusted_for_good.py`.
+**Fix.** A fingerprint that has signed no known statement can be replaced by typing another. **Test.** `cases/access/mistyped_fingerprint_is_trusted_for_good.py`.

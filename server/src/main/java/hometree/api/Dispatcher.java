@@ -112,6 +112,7 @@ final class Dispatcher extends Handler.Abstract {
       Route route = routes.resolveRoute(request.getMethod(), path);
       routePath = route.path();
       Grant grant = authorizeRequest(request, route);
+      guard.renewCookie(request, response);
       if (route.requiredRole() != Route.Role.ANONYMOUS) {
         // A token is not authenticated, so that of a paired client cannot overrule a peer.
         if (grant.equals(Grant.OWNER) || !replica.getRollbackStatus().isKnown()) {

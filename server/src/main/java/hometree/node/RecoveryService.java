@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,15 +107,30 @@ public final class RecoveryService {
   /**
    * Trusts the key {@code fingerprint}, or if that is null the only announced one.
    *
-   * @param oldKeyText required if another key is trusted
+   * @param oldKeyText required if another key is trusted and has signed a statement
    */
   public synchronized DeviceId confirmKey(
       @Nullable DeviceId fingerprint, @Nullable String oldKeyText) {
     DeviceId key = fingerprint != null ? fingerprint : getOnlyCandidate();
-    if (!devices.getIdentity().log().keys().contains(key)) {
+    if (devices.getIdentity().log().keys().contains(key)) {
+      return key;
+    }
+    if (fingerprint != null && oldKeyText == null && hasOnlyTypedKey()) {
+      devices.updateLog(log -> log.clearKeys().trustFirstKey(key));
+    } else {
       updateLog(key, signReplacement(key, oldKeyText));
     }
     return key;
+  }
+
+  /** A fingerprint that has signed nothing may be mistyped, and then no file can replace it. */
+  private boolean hasOnlyTypedKey() {
+    MembershipLog log = devices.getIdentity().log();
+    return log.keys().size() == 1
+        && Stream.concat(
+                log.statements().stream(),
+                MembershipRecords.readStatements(replica.getSnapshot()).stream())
+            .noneMatch(statement -> log.keys().contains(statement.getSigner()));
   }
 
   /**

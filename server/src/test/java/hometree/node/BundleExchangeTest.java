@@ -301,7 +301,8 @@ class BundleExchangeTest {
     home.getVolumeManager().rescanAll();
 
     assertThat(listNames(bundles)).containsExactly(home.getReplica().getDeviceId() + ".bundle");
-    assertThat(listNames(fixed.resolve(".hometree"))).containsExactly("inodes", "volume");
+    assertThat(listNames(fixed.resolve(".hometree")))
+        .containsExactly(".gitignore", "inodes", "volume");
   }
 
   @Test

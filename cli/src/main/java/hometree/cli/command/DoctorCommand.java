@@ -69,8 +69,16 @@ final class DoctorCommand implements Callable<Integer> {
         "the API answers at %s, and peers are accepted at %s"
             .formatted(
                 context.getClient().getUrl(), Formats.formatValue(status.path("addresses"))));
-    checkLanListener();
-    checkRoutes(status.path("peers"));
+    try {
+      checkLanListener();
+      checkRoutes(status.path("peers"));
+    } catch (CommandException e) {
+      reportResult(
+          Level.WARNING,
+          "routes",
+          "they were not checked (%s): after an update, restart the device"
+              .formatted(e.getMessage()));
+    }
     status.path("volumes").forEach(this::checkVolume);
     if (status.path("paused").asBoolean()) {
       reportResult(Level.WARNING, "device", "sync is paused: run \"hometree sync resume\"");

@@ -132,6 +132,15 @@ public final class EntryNames {
         : null;
   }
 
+  /** Returns {@code name} without a valid suffix. A stem that was shortened for it stays short. */
+  public static String removeSuffix(String name) {
+    int mark = name.lastIndexOf(MARK);
+    int dot = name.indexOf('.', mark);
+    return parseSuffix(name) == null
+        ? name
+        : name.substring(0, mark) + (dot < 0 ? "" : name.substring(dot));
+  }
+
   /** Returns whether {@code requested} is {@code name} with the suffix of {@code id}. */
   public static boolean isSuffixedForm(String requested, String name, Id id) {
     return Names.foldText(requested).equals(Names.foldText(appendSuffix(name, id)));

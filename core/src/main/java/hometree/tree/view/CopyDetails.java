@@ -107,7 +107,7 @@ final class CopyDetails {
   }
 
   /** The file's own value of an attribute prevails, and then that of the most preferred copy. */
-  private static EntryDetails mergeAnnotations(
+  static EntryDetails mergeAnnotations(
       EntryDetails own, List<EntryDetails> merged, List<EntryDetails> copies) {
     Map<String, String> attributes = new TreeMap<>(own.attributes());
     Map<String, String> tagsByFoldedForm = new TreeMap<>();

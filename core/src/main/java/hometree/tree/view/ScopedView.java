@@ -319,11 +319,18 @@ final class ScopedView extends AbstractView {
             .toList();
     // In a virtual folder, the details include the annotations of every copy.
     EntryDetails visible =
-        copies.size() == details.annotatedCopies().size()
+        details.annotatedCopies().isEmpty()
             ? details
             : new Inspector(state).createDetails(location, details.entry(), details.path());
+    boolean includesCopies =
+        !(visible.attributes().equals(details.attributes())
+            && visible.tags().equals(details.tags())
+            && visible.linkFolderIds().equals(details.linkFolderIds()));
     if (location instanceof Location.OfRow entry) {
       visible = scope.getWithheldAnnotations().omitFrom(entry.row(), visible);
+    }
+    if (includesCopies) {
+      visible = CopyDetails.mergeAnnotations(visible, copies, copies);
     }
     Map<String, Id> linkFolderIds = new TreeMap<>(visible.linkFolderIds());
     linkFolderIds.keySet().removeIf(path -> !scope.containsFolder(path));

@@ -75,6 +75,11 @@ public record MembershipLog(
         : this;
   }
 
+  /** Returns this log without a trusted key. Only a person on this device may cause that. */
+  public MembershipLog clearKeys() {
+    return new MembershipLog(List.of(), localOrder, unsigned, statements);
+  }
+
   public MembershipLog addLocalOrder(Order order) {
     return new MembershipLog(keys, localOrder.uniteWith(order), unsigned, statements);
   }

@@ -288,5 +288,18 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
         FileChannel.open(markerFile, StandardOpenOption.WRITE, NOFOLLOW_LINKS)) {
       channel.force(true);
     }
+    writeGitIgnoreFile();
+  }
+
+  /** Git would otherwise commit the marker, and later check out an outdated one. */
+  private void writeGitIgnoreFile() {
+    Path file = markerDirectory.resolve(".gitignore");
+    try {
+      if (file.toFile().length() == 0) {
+        Files.writeString(file, "*\n", StandardOpenOption.CREATE, NOFOLLOW_LINKS);
+      }
+    } catch (IOException diskFull) {
+      // The next marker repeats it.
+    }
   }
 }

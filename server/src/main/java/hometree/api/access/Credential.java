@@ -7,6 +7,7 @@ import hometree.http.Route;
 import hometree.model.Sha256;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -22,6 +23,9 @@ public record Credential(String token, Route.Role role, Grant grant) {
   static final Credential ANONYMOUS = new Credential("", Route.Role.ANONYMOUS);
   static final String COOKIE_NAME = "hometree";
   static final String BROWSER_PATH_PREFIX = "/b/";
+
+  /** The longest that browsers accept. Replacing or revoking the token ends a sign-in sooner. */
+  private static final Duration COOKIE_LIFETIME = Duration.ofDays(400);
 
   private static final int SECRET_BYTES = 18;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -54,6 +58,17 @@ public record Credential(String token, Route.Role role, Grant grant) {
   /** Returns {@code /b/KEY/}. */
   public String getBrowserPath() {
     return BROWSER_PATH_PREFIX + deriveSecret("path") + "/";
+  }
+
+  /** Returns the value of a {@code Set-Cookie} header. */
+  String formatCookie(boolean isSecure) {
+    return "%s=%s; Path=%s; Max-Age=%d; HttpOnly; SameSite=Strict%s"
+        .formatted(
+            COOKIE_NAME,
+            getCookieValue(),
+            getBrowserPath(),
+            COOKIE_LIFETIME.toSeconds(),
+            isSecure ? "; Secure" : "");
   }
 
   String getCookieValue() {

@@ -5,7 +5,6 @@ import hometree.http.Exchange;
 import hometree.http.Json;
 import hometree.http.Route;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.eclipse.jetty.server.ConnectionMetaData;
@@ -13,9 +12,6 @@ import org.eclipse.jetty.server.ConnectionMetaData;
 /** Signs a browser in by exchanging a one-time code for a cookie. */
 public final class LoginEndpoints implements Endpoints {
   private static final int MAX_LOGIN_BYTES = 1024;
-
-  /** The longest that browsers accept. Replacing or revoking the token ends a sign-in sooner. */
-  private static final Duration COOKIE_LIFETIME = Duration.ofDays(400);
 
   private final LoginCodes codes;
   private final Credential owner;
@@ -61,17 +57,7 @@ public final class LoginEndpoints implements Endpoints {
             .requireString("code");
     Credential credential = codes.redeemCode(code);
     admitAccount.accept(exchange.getConnection());
-    exchange
-        .getResponseHeaders()
-        .put(
-            "Set-Cookie",
-            "%s=%s; Path=%s; Max-Age=%d; HttpOnly; SameSite=Strict%s"
-                .formatted(
-                    Credential.COOKIE_NAME,
-                    credential.getCookieValue(),
-                    credential.getBrowserPath(),
-                    COOKIE_LIFETIME.toSeconds(),
-                    exchange.isSecure() ? "; Secure" : ""));
+    exchange.getResponseHeaders().put("Set-Cookie", credential.formatCookie(exchange.isSecure()));
     exchange.sendJson(json -> json.writeStringField("path", credential.getBrowserPath()));
   }
 }

@@ -19,6 +19,7 @@ import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a request to one listener may use a route. Thread-safe. */
@@ -144,6 +145,19 @@ public final class RequestGuard {
       Request.addCompletionListener(request, _ -> runningRequests.remove(request));
     }
     return credential.grant();
+  }
+
+  /**
+   * Restarts the lifetime of the cookie of a paired browser. Its page requests this at each visit.
+   */
+  public void renewCookie(Request request, Response response) {
+    if (request.getConnectionMetaData().isSecure()
+        && getRoutePath(request).equals("/v1/lan/members")) {
+      Credential credential = findCredential(known -> hasCookie(request, known));
+      if (credential.role() != Route.Role.ANONYMOUS) {
+        response.getHeaders().put(HttpHeader.SET_COOKIE, credential.formatCookie(true));
+      }
+    }
   }
 
   /**

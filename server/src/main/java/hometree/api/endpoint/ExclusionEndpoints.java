@@ -21,6 +21,7 @@ import hometree.tree.Entry;
 import hometree.tree.TreeReader;
 import hometree.tree.TreeView;
 import hometree.tree.column.Names;
+import hometree.tree.name.EntryNames;
 import hometree.tree.name.TreePaths;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Stops and resumes sharing a directory, and tells phones which stored files to delete. */
 public final class ExclusionEndpoints implements Endpoints {
@@ -90,9 +92,16 @@ public final class ExclusionEndpoints implements Endpoints {
                 rootPath,
                 Platform.detectPlatform().openVolume(rootPath))
             .listLocations();
-    List<Location> matches = selectLocations(locations, typedPath, UnaryOperator.identity());
+    String diskPath =
+        names.stream().skip(depth).map(EntryNames::removeSuffix).collect(Collectors.joining("/"));
     List<Location> included =
-        matches.isEmpty() ? selectLocations(locations, typedPath, Names::foldText) : matches;
+        Stream.of(
+                selectLocations(locations, typedPath, UnaryOperator.identity()),
+                selectLocations(locations, diskPath, UnaryOperator.identity()),
+                selectLocations(locations, typedPath, Names::foldText))
+            .filter(matches -> !matches.isEmpty())
+            .findFirst()
+            .orElse(List.of());
     if (included.isEmpty()) {
       throw new HometreeException(
           ErrorCode.NOT_FOUND,

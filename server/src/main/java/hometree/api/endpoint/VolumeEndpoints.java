@@ -24,7 +24,10 @@ import hometree.scan.status.IgnoreOptions;
 import hometree.scan.status.ScanProgress;
 import hometree.scan.status.VolumeStatus;
 import hometree.scan.volume.ManagedFlag;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -155,7 +158,8 @@ public final class VolumeEndpoints implements Endpoints {
             exchange.getQuery().getBoolean(Query.ALLOW_STALE));
     String name = body.hasMember("name") ? body.requireString("name") : null;
     boolean portable = body.getBoolean("portable", false);
-    List<VolumePath> excludedPaths = parseExcludedPaths(body);
+    List<VolumePath> excludedPaths =
+        parseExcludedPaths(body).stream().flatMap(each -> resolveLink(path, each)).toList();
     VolumeStatus volume =
         body.getBoolean("managed", false)
             ? volumes.addManagedVolume(path, body.requireString("name"), portable)
@@ -166,6 +170,25 @@ public final class VolumeEndpoints implements Endpoints {
                 readOptions(body, new IgnoreOptions(includesAll, includesAll)),
                 excludedPaths);
     exchange.sendJson(json -> writeDetails(json, volume));
+  }
+
+  /** A link to a directory stands for its target, which is shared only if it is in {@code root}. */
+  private static Stream<VolumePath> resolveLink(Path root, VolumePath excluded) {
+    try {
+      Path link = root.resolve(excluded.toString());
+      if (excluded.isRoot() || !Files.isSymbolicLink(link) || !Files.isDirectory(link)) {
+        return Stream.of(excluded);
+      }
+      Path target = link.toRealPath();
+      Path realRoot = root.toRealPath();
+      return target.startsWith(realRoot) && !target.equals(realRoot)
+          ? Stream.of(
+              VolumePath.parse(
+                  realRoot.relativize(target).toString().replace(File.separatorChar, '/')))
+          : Stream.empty();
+    } catch (IOException | InvalidPathException refusedLater) {
+      return Stream.of(excluded);
+    }
   }
 
   private static List<VolumePath> parseExcludedPaths(JsonObject body) {
