@@ -302,7 +302,7 @@ class BundleExchangeTest {
 
     assertThat(listNames(bundles)).containsExactly(home.getReplica().getDeviceId() + ".bundle");
     assertThat(listNames(fixed.resolve(".hometree")))
-        .containsExactly(".gitignore", "inodes", "volume");
+        .containsExactlyInAnyOrder(".gitignore", "inodes", "volume");
   }
 
   @Test
