@@ -16,7 +16,7 @@ public final class IndexImage {
    * Must grow with each change to the bytes of an image, derived columns included: {@code
    * ImageFormatTest} fails otherwise.
    */
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   /** The runtime's Unicode tables also define columns. */
   static final String FORMAT = FORMAT_VERSION + " on Java " + Runtime.version().feature();

@@ -253,8 +253,22 @@ public final class IndexWriter {
       appendRow(appender, block, index, current);
     } else {
       appender.flushRows();
-      appendState(table.readState(current).apply(rows.readChange(index)));
+      applyConcurrentChange(current, rows.readChange(index));
     }
+  }
+
+  private void applyConcurrentChange(int current, Change change) {
+    if (table.hasLosers(current) && !table.needsHistory(current)) {
+      List<Revision> leaves =
+          new RecordState(table.readLeaves(current), List.of()).apply(change).leaves();
+      if (leaves.size() > 1) {
+        RowBlock<RecordState> block = new RowBlock<>(catalog, List.of(), 1);
+        block.addLeaves(leaves);
+        appendOnlyRow(block);
+        return;
+      }
+    }
+    appendState(table.readState(current).apply(change));
   }
 
   private void mergeRecord(
@@ -282,6 +296,10 @@ public final class IndexWriter {
   private void appendState(RecordState state) {
     RowBlock<RecordState> block = new RowBlock<>(catalog, List.of(state));
     block.addState(state, true);
+    appendOnlyRow(block);
+  }
+
+  private void appendOnlyRow(RowBlock<RecordState> block) {
     repeatedBytes += block.details.writer.getLength();
     RowAppender appender = new RowAppender(table, block);
     appendRow(appender, block, 0, appender.findNewestRow(0));

@@ -9,7 +9,9 @@ import hometree.model.Revision;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -21,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The append-only rows of a replica. Any thread may read the rows of a snapshot that it holds.
  *
  * <p>A row's <i>details</i> are what listings rarely need: a property's reference, and optionally
- * the losers and history. A row without that last part has one leaf, and its history is the chain
- * of its previous rows.
+ * the losers, and then optionally the history. The history of a row without that last part is in
+ * the chain of its previous rows.
  */
 public final class RecordTable {
   /** No row or record. */
@@ -499,6 +501,9 @@ public final class RecordTable {
   }
 
   public RecordState readState(int row) {
+    if (hasOnlyLeaves(row)) {
+      return readChainedState(row);
+    }
     int limit = RecordState.getHistoryLimit(getType(row));
     List<Revision> leaves = new ArrayList<>(1);
     List<Revision> history = new ArrayList<>();
@@ -515,6 +520,32 @@ public final class RecordTable {
     return history.isEmpty()
         ? new RecordState(leaves, history)
         : RecordState.normalize(leaves, history);
+  }
+
+  /** Returns whether the next row of {@code row} must hold the history, to bound the chain. */
+  boolean needsHistory(int row) {
+    int remainingCount = RecordState.getHistoryLimit(getType(row));
+    for (int next = row; remainingCount > 0 && hasOnlyLeaves(next); next = getPreviousRow(next)) {
+      remainingCount--;
+    }
+    return remainingCount == 0;
+  }
+
+  /** Returns whether {@code row} has losers and no history. Its previous row has losers too. */
+  private boolean hasOnlyLeaves(int row) {
+    return (getFlags(row) & (HAS_LOSERS | HAS_RETAINED_REVISIONS)) == HAS_LOSERS;
+  }
+
+  private RecordState readChainedState(int row) {
+    List<Revision> leaves = readLeaves(row);
+    Map<Id, Revision> superseded = new HashMap<>();
+    int next = getPreviousRow(row);
+    for (; hasOnlyLeaves(next); next = getPreviousRow(next)) {
+      readLeaves(next).forEach(leaf -> superseded.put(leaf.id(), leaf));
+    }
+    readState(next).streamRevisions().forEach(revision -> superseded.put(revision.id(), revision));
+    leaves.forEach(leaf -> superseded.remove(leaf.id()));
+    return RecordState.normalize(leaves, List.copyOf(superseded.values()));
   }
 
   /** Returns the previous row that is not a deletion and has the parent of {@code row}, or NONE. */

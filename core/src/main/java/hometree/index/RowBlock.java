@@ -104,6 +104,14 @@ public final class RowBlock<T> {
     finishRow();
   }
 
+  /** Adds a row of several leaves, whose history is in the rows that it replaces. */
+  void addLeaves(List<Revision> leaves) {
+    addWinner(leaves.getFirst());
+    flags[rowCount] |= RecordTable.HAS_LOSERS;
+    codec.writeRevisions(details.writer, leaves.subList(1, leaves.size()), leaves.getFirst());
+    finishRow();
+  }
+
   int getRowCount() {
     return rowCount;
   }

@@ -81,7 +81,7 @@ class HeapBoundsTest extends TreeFixture {
     putConcurrently(note, Body.ofText("winner"));
     Random random = new Random(1);
     byte[] bytes = new byte[7000];
-    for (int index = 0; index < 50; index++) {
+    for (int index = 0; index < 750; index++) {
       random.nextBytes(bytes);
       put(note, Body.ofText(HexFormat.of().formatHex(bytes)));
     }
@@ -128,8 +128,25 @@ class HeapBoundsTest extends TreeFixture {
   }
 
   @Test
-  void diskUsageAllocatesInProportionToTheGroups() {
+  void walkByPathAllocatesInProportionToTheGroups() {
     int dayCount = 2000;
+    createFolderOfDays(dayCount);
+    TreeView view = tree.getView();
+    List<Entry> days = new ArrayList<>();
+    view.iterate("/Days", 0).forEachRemaining(days::add);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    List<Entry> resolved = days.stream().map(day -> view.resolve("/Days/" + day.name())).toList();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(dayCount * 30_000L);
+    assertThat(resolved.stream().map(Entry::id))
+        .hasSize(dayCount)
+        .isEqualTo(days.stream().map(Entry::id).toList());
+  }
+
+  private void createFolderOfDays(int dayCount) {
     replica.write(transaction -> {
       for (int day = 0; day < dayCount; day++) {
         transaction.create(
@@ -146,6 +163,12 @@ class HeapBoundsTest extends TreeFixture {
       return true;
     });
     editor.createFolder("/Days", "kind:photo", List.of("day"));
+  }
+
+  @Test
+  void diskUsageAllocatesInProportionToTheGroups() {
+    int dayCount = 2000;
+    createFolderOfDays(dayCount);
     DiskUsage.measurePath(tree.getView(), "/Devices", 1);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();

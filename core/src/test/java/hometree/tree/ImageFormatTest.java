@@ -89,7 +89,7 @@ class ImageFormatTest {
     assertThat(snapshot.getTable().getDerivedRowCount()).isGreaterThan(10_000);
     assertThat("%08x".formatted(store.checksum))
         .as("the image has changed: increment IndexImage.FORMAT_VERSION, then update this checksum")
-        .isEqualTo("3600efd6");
+        .isEqualTo("d0fb4be4");
   }
 
   /** Has every extension of up to three characters, and copies, annotations and deletions. */

@@ -68,6 +68,9 @@ public final class Navigator {
   public @Nullable Location findChild(Location parent, String name) {
     // Subfolders own their names, so passing through a folder need not evaluate its rule.
     Location child = findFixedSubfolder(parent, name);
+    if (child == null) {
+      child = findExactGroup(parent, name);
+    }
     Contents contents = child == null ? findContents(parent) : null;
     if (contents == null) {
       return child;
@@ -84,6 +87,30 @@ public final class Navigator {
             parent,
             names.getUniqueNames(new int[] {nameRow})[0],
             state.displayNames.getEntryRow(state.snapshot, nameRow));
+  }
+
+  /** Finds a group by its own spelling, which no subfolder has, without naming its siblings. */
+  private @Nullable Location findExactGroup(Location parent, String name) {
+    return switch (parent) {
+      case Location.OfFolder(FolderTree.Node node) when !node.getDefinition().levels().isEmpty() ->
+          findExactGroup(node, loader.findKey(node), 0, "", name);
+      case Location.OfGroup group ->
+          findExactGroup(group.folder(), group.key(), group.depth(), group.path(), name);
+      default -> null;
+    };
+  }
+
+  private @Nullable Location findExactGroup(
+      FolderTree.Node folder, @Nullable ListingKey key, int depth, String path, String name) {
+    List<GroupLevel> levels = folder.getDefinition().levels();
+    if (key == null || depth == levels.size() || !EntryNames.isValid(name)) {
+      return null;
+    }
+    ListingKey.Partition partition = new ListingKey.Partition(key, levels.get(depth));
+    return loader.loadGroups(partition).rowsByName().containsKey(name)
+        ? new Location.OfGroup(
+            name, folder, new ListingKey.Group(partition, name), depth + 1, path + "/" + name)
+        : null;
   }
 
   public @Nullable Location findFixedSubfolder(Location parent, String name) {
