@@ -177,6 +177,17 @@ public final class ReplicaSnapshot {
     }
   }
 
+  /** As {@link #forEachChildFrom}, but also visits the rows that this snapshot has replaced. */
+  public void forEachChildVersionFrom(int parentRecord, int fromRow, IntConsumer action) {
+    for (int row = table.newestChildRows.get(parentRecord);
+        row >= fromRow;
+        row = table.getSiblingRow(row)) {
+      if (row < rowCount) {
+        action.accept(row);
+      }
+    }
+  }
+
   /** Visits the current row, deleted or not, of each property of {@code record}, in no order. */
   public void forEachProperty(int record, IntConsumer action) {
     for (int property = catalog.firstProperty.get(record);

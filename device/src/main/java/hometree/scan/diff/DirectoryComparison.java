@@ -44,6 +44,9 @@ final class DirectoryComparison implements EditBatch.CommitListener {
   private final Set<FileName> contestedNames = new HashSet<>();
   private @Nullable KnownEntries known;
 
+  /** Null for a complete listing. */
+  private @Nullable Collection<FileName> selectedNames;
+
   DirectoryComparison(
       ScanContext context, Findings findings, EntryMatcher matcher, Findings.Listing listing) {
     this.context = context;
@@ -110,6 +113,7 @@ final class DirectoryComparison implements EditBatch.CommitListener {
 
   /** Reads and compares only {@code names}, on the calling thread, and ends the comparison. */
   void compareNames(Collection<FileName> names, IgnoreRules rules) {
+    selectedNames = names;
     try {
       compareEntries(
           readEntries(names, directory.loadIgnoreScope(rules, DirectoryTraits.SIGNATURE_NAMES)));
@@ -186,10 +190,16 @@ final class DirectoryComparison implements EditBatch.CommitListener {
   private KnownEntries getKnownEntries() {
     if (known == null) {
       Id id = directory.findId();
-      known =
-          id == null
-              ? KnownEntries.ofNone(context.getSnapshot())
-              : ForkRepair.loadMergedEntries(context, id);
+      if (id == null) {
+        known = KnownEntries.ofNone(context.getSnapshot());
+      } else if (selectedNames == null) {
+        known = ForkRepair.loadMergedEntries(context, id);
+      } else {
+        known = KnownEntries.ofNames(context.getSnapshot(), id, selectedNames);
+        if (!known.getDuplicates().isEmpty()) {
+          known = ForkRepair.loadMergedEntries(context, id);
+        }
+      }
     }
     return known;
   }

@@ -37,6 +37,8 @@ final class Findings {
   /** The stream and sequence of each record that was not in its directory; it may have moved. */
   private final LongArrayList missingIds = new LongArrayList();
 
+  private long totalMissingCount;
+
   void addRecheck(DiskEntry entry) {
     rechecks.add(new Recheck(entry.directory(), entry.name()));
   }
@@ -44,6 +46,12 @@ final class Findings {
   void addMissing(Id id) {
     missingIds.add(id.stream());
     missingIds.add(id.sequence());
+    totalMissingCount++;
+  }
+
+  /** Returns the number of calls of {@link #addMissing}. */
+  long getTotalMissingCount() {
+    return totalMissingCount;
   }
 
   boolean hasMissing() {

@@ -29,6 +29,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the records that a pass found missing and that have not turned up elsewhere. A deletion
@@ -46,12 +48,17 @@ final class MissingEntries {
   /** Ends the pass although a program keeps renaming a directory. */
   private static final int MAX_FOLLOWED_RENAMES = 16;
 
+  private record ListingKey(VolumePath path, long identity, long changeStamp, long missingCount) {}
+
   private final Map<Id, Integer> renameCounts = new HashMap<>();
   private final ScanContext context;
   private final IgnoreRules rules;
   private final boolean acceptsDisk;
 
   private final Consumer<Id> onMovedAway;
+
+  private @Nullable ListingKey listingKey;
+  private Map<Long, FileName> listedSubdirectories = Map.of();
 
   /** Passes to {@code onMovedAway}, and does not delete, a record that was notified as moved. */
   MissingEntries(
@@ -144,7 +151,7 @@ final class MissingEntries {
   }
 
   /** Settles up to one batch of the missing records of {@code findings}. */
-  void deleteNextBatch(Findings findings) {
+  void deleteNextBatch(Findings findings, boolean mayLackNotifications) {
     context.batch().commit();
     context.guard().checkVolume();
     Map<Id, List<Revision>> byDirectory = new HashMap<>();
@@ -154,11 +161,13 @@ final class MissingEntries {
         byDirectory.computeIfAbsent(winner.body().parent(), _ -> new ArrayList<>()).add(winner);
       }
     }
-    byDirectory.forEach((directory, winners) -> deleteAbsentEntries(directory, winners, findings));
+    byDirectory.forEach((directory, winners) ->
+        deleteAbsentEntries(directory, winners, findings, mayLackNotifications));
     context.batch().commit();
   }
 
-  private void deleteAbsentEntries(Id directoryId, List<Revision> winners, Findings findings) {
+  private void deleteAbsentEntries(
+      Id directoryId, List<Revision> winners, Findings findings, boolean mayLackNotifications) {
     VolumePath path = context.findPath(directoryId);
     if (path == null) {
       return;
@@ -179,8 +188,11 @@ final class MissingEntries {
     List<Revision> absent =
         winners.stream().filter(winner -> isAbsent(path, matcher, winner, branches)).toList();
     Map<Long, FileName> subdirectories =
-        absent.stream().anyMatch(winner -> winner.body().type() == RecordType.DIRECTORY)
-            ? listSubdirectories(path, matcher)
+        absent.stream()
+                .anyMatch(winner ->
+                    winner.body().type() == RecordType.DIRECTORY
+                        && (mayLackNotifications || !isNotifiedDeletion(path, winner)))
+            ? getSubdirectories(path, findings)
             : Map.of();
     Directory directory = absent.isEmpty() ? null : context.openDirectory(directoryId);
     if (directory == null) {
@@ -191,7 +203,9 @@ final class MissingEntries {
       Id id = winner.key().subject();
       Baseline baseline = context.baselines().find(id);
       FileName newName = baseline == null ? null : subdirectories.get(baseline.identity());
-      if (newName != null && renameCounts.merge(id, 1, Integer::sum) <= MAX_FOLLOWED_RENAMES) {
+      if (newName != null
+          && !matcher.isIgnored(newName, true)
+          && renameCounts.merge(id, 1, Integer::sum) <= MAX_FOLLOWED_RENAMES) {
         findings.rechecks.add(new Findings.Recheck(directory, newName));
         findings.addMissing(id);
       } else if (isMovedAway(path, winner)) {
@@ -311,25 +325,49 @@ final class MissingEntries {
     }
   }
 
+  /** A rename that preceded the deletion of the same name would have been notified before it. */
+  private boolean isNotifiedDeletion(VolumePath directory, Revision winner) {
+    FileName name = new FileName(winner.body().data());
+    return name.isValid() && context.dirtyPaths().isDeletedWithoutMove(directory.resolve(name));
+  }
+
   /**
    * Returns the subdirectories by identity. The notification of a rename can be late or absent, and
-   * deleting a renamed directory would hide everything in it until the new name is seen.
+   * deleting a renamed directory would hide everything in it until the new name is seen. A listing
+   * serves all records that were missing before it, while its directory keeps its change stamp.
    */
-  private Map<Long, FileName> listSubdirectories(VolumePath path, DirectoryMatcher matcher) {
-    Map<Long, FileName> names = new HashMap<>();
+  private Map<Long, FileName> getSubdirectories(VolumePath path, Findings findings) {
+    FileStatus status = context.tryReadStatus(path);
+    if (status == null) {
+      return listSubdirectories(path);
+    }
+    ListingKey key =
+        new ListingKey(
+            path, status.identity(), status.changeStamp(), findings.getTotalMissingCount());
+    if (!key.equals(listingKey)) {
+      listedSubdirectories = Map.of();
+      listingKey = key;
+      listedSubdirectories = listSubdirectories(path);
+    }
+    return listedSubdirectories;
+  }
+
+  private Map<Long, FileName> listSubdirectories(VolumePath path) {
+    Map<Long, FileName> names = new Long2ObjectOpenHashMap<>();
     try {
       context
           .fileSystem()
           .listDirectory(
               path,
               (name, status) -> {
-                if (status.isDirectory() && !matcher.isIgnored(name, true)) {
+                if (status.isDirectory()) {
                   names.put(status.identity(), name);
                 }
               });
     } catch (UnreadableEntriesException reportedByTheListing) {
       // The other entries have been visited.
     } catch (IOException e) {
+      listingKey = null;
       context.reportUnreadable(path, e);
     }
     return names;

@@ -260,7 +260,7 @@ public final class Pass {
       return Progress.WAITING;
     }
     enterState(new PassState.Deleting(getMoveDeadlineNanos()));
-    missingEntries.deleteNextBatch(findings);
+    missingEntries.deleteNextBatch(findings, pending.mayLackNotifications());
     return Progress.BUSY;
   }
 

@@ -245,7 +245,11 @@ final class ReplacementResolver {
   private void refreshReplacements(
       Id directoryId, Collection<Replacement> replacements, List<Replacement> current) {
     Directory directory = context.openDirectory(directoryId);
-    KnownEntries known = new KnownEntries(context.getSnapshot(), directoryId);
+    KnownEntries known =
+        KnownEntries.ofNames(
+            context.getSnapshot(),
+            directoryId,
+            replacements.stream().map(found -> found.entry().name()).toList());
     for (Replacement found : replacements) {
       DiskEntry entry = found.entry();
       FileStatus status =

@@ -1,5 +1,6 @@
 package hometree.scan.media;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.media.MediaSource;
 import hometree.media.date.CaptureDate;
@@ -15,12 +16,14 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem.OpenDirectory;
 import hometree.scan.disk.VolumeFileSystem.OpenFile;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.record.ChildLookup;
 import hometree.scan.record.Records;
 import hometree.tree.column.Kind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +39,16 @@ import org.slf4j.LoggerFactory;
 /** Reads the capture dates of some files on a worker thread, opening each directory once. */
 final class CaptureDateJob {
   private static final Logger logger = LoggerFactory.getLogger(CaptureDateJob.class);
+
+  private static final ChildLookup SIDECARS =
+      ChildLookup.ofMatches((table, row) -> Sidecars.isSidecarName(readName(table, row)));
+
+  private static final ChildLookup MEDIA_BY_SIDECAR =
+      new ChildLookup((table, row, action) ->
+          listSidecarNames(table, row).stream()
+              .mapToInt(CaptureDateJob::hashSidecarStem)
+              .distinct()
+              .forEach(action));
 
   /**
    * A date, or null if the file has none; and the status that the file had after the read. {@code
@@ -112,21 +126,33 @@ final class CaptureDateJob {
 
   /** Returns the photos and videos in {@code directory} for each of {@code sidecarNames}. */
   private static Map<String, List<Id>> findDescribedFiles(
-      ReplicaSnapshot snapshot, Id directory, Iterable<String> sidecarNames) {
+      ReplicaSnapshot snapshot, Id directory, Collection<String> sidecarNames) {
     Map<String, List<Id>> filesBySidecar = new LinkedHashMap<>();
     sidecarNames.forEach(name -> filesBySidecar.put(name, new ArrayList<>()));
-    for (int row : Records.listChildRows(snapshot, directory)) {
-      String name = new FileName(snapshot.getTable().readData(row)).toString();
-      if (Kind.isMediaFile(name, snapshot.getTable().getSize(row))) {
-        for (String sidecarName : Sidecars.listNames(name)) {
-          List<Id> files = filesBySidecar.get(sidecarName);
-          if (files != null) {
-            files.add(Records.getId(snapshot.getTable(), row));
-          }
+    IntStream hashes = sidecarNames.stream().mapToInt(CaptureDateJob::hashSidecarStem);
+    for (int row : MEDIA_BY_SIDECAR.findCandidates(snapshot, directory, hashes).rows()) {
+      for (String sidecarName : listSidecarNames(snapshot.getTable(), row)) {
+        List<Id> files = filesBySidecar.get(sidecarName);
+        if (files != null) {
+          files.add(Records.getId(snapshot.getTable(), row));
         }
       }
     }
     return filesBySidecar;
+  }
+
+  private static Set<String> listSidecarNames(RecordTable table, int row) {
+    String name = readName(table, row);
+    return Kind.isMediaFile(name, table.getSize(row)) ? Sidecars.listNames(name) : Set.of();
+  }
+
+  /** Omits the extension, so that a photo's possible sidecars have few distinct hashes. */
+  private static int hashSidecarStem(String name) {
+    return name.substring(0, name.lastIndexOf('.')).hashCode();
+  }
+
+  private static String readName(RecordTable table, int row) {
+    return new FileName(table.readData(row)).toString();
   }
 
   private void collectSidecarStates(
@@ -208,11 +234,7 @@ final class CaptureDateJob {
 
   /** A sidecar that is recorded in {@code directory} later requests its files' dates again. */
   private boolean containsSidecar(Id directory) {
-    ReplicaSnapshot snapshot = context.getSnapshot();
-    return Records.listChildRows(snapshot, directory)
-        .intStream()
-        .mapToObj(row -> new FileName(snapshot.getTable().readData(row)).toString())
-        .anyMatch(Sidecars::isSidecarName);
+    return !SIDECARS.listMatches(context.getSnapshot(), directory).isEmpty();
   }
 
   private @Nullable Reading readFile(CaptureDateReader reader, OpenDirectory directory, Body body) {

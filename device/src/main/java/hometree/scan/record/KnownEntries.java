@@ -11,12 +11,14 @@ import hometree.scan.disk.FileName;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.EntryHistory;
 import hometree.scan.identity.WriteTimes;
+import hometree.scan.record.ChildLookup.Candidates;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +29,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The live records in one directory of one snapshot, by name, in at most 32 bytes for each. */
+/**
+ * The live records in one directory of one snapshot, by name, in at most 32 bytes for each. One
+ * from {@link #ofNames} may lack the records of other names.
+ */
 public final class KnownEntries {
   /** Two records of one entry, which forked histories produce. The smaller ID is kept. */
   public record Duplicate(Id kept, Id dropped) {}
@@ -37,33 +42,61 @@ public final class KnownEntries {
   /** Bounds the search for entries that have left the directory. */
   private static final int MAX_SEARCHED_ROWS = 65_536;
 
+  private static final ChildLookup BY_NAME =
+      new ChildLookup(
+          (table, row, action) -> action.accept(new FileName(table.readData(row)).hashCode()));
+
+  private static final ChildLookup BACKUPS =
+      ChildLookup.ofMatches((table, row) -> BackupNames.mayBeBackup(table.readData(row)));
+
+  private final ReplicaSnapshot loadedSnapshot;
+  private final Id directoryId;
+  private final boolean isComplete;
   private final RecordTable table;
   private final int rowCount;
   private final int[] rows;
   private final int[] hashes;
   private final BitSet unseenSlots = new BitSet();
   private final List<Duplicate> duplicates = new ArrayList<>();
-  private final IntList backupRows = new IntArrayList();
+  private @Nullable IntList backupRows;
   private byte[] nameBuffer = new byte[64];
   private @Nullable Map<FileName, Backup> backupsByOriginalName;
 
   public KnownEntries(ReplicaSnapshot snapshot, Id directory) {
-    this(snapshot, Records.listChildRows(snapshot, directory).toIntArray());
+    this(snapshot, directory, new Candidates(Records.listChildRows(snapshot, directory), true));
   }
 
-  private KnownEntries(ReplicaSnapshot snapshot, int[] childRows) {
+  private KnownEntries(ReplicaSnapshot snapshot, Id directory, Candidates children) {
+    loadedSnapshot = snapshot;
+    directoryId = directory;
+    isComplete = children.isComplete();
+    backupRows = isComplete ? new IntArrayList() : null;
     table = snapshot.getTable();
     rowCount = snapshot.getRowCount();
-    rows = new int[HashCommon.nextPowerOfTwo(childRows.length * 2 + 1)];
+    rows = new int[HashCommon.nextPowerOfTwo(children.rows().size() * 2 + 1)];
     hashes = new int[rows.length];
     Arrays.fill(rows, NONE);
-    for (int row : childRows) {
-      addRow(row);
-    }
+    children.rows().forEach(this::addRow);
   }
 
   public static KnownEntries ofNone(ReplicaSnapshot snapshot) {
-    return new KnownEntries(snapshot, new int[0]);
+    return new KnownEntries(snapshot, Id.NONE, new Candidates(IntList.of(), true));
+  }
+
+  /**
+   * Loads at least the records of {@code names}, at a cost that a large directory does not raise.
+   */
+  public static KnownEntries ofNames(
+      ReplicaSnapshot snapshot, Id directory, Collection<FileName> names) {
+    return new KnownEntries(
+        snapshot,
+        directory,
+        BY_NAME.findCandidates(snapshot, directory, names.stream().mapToInt(FileName::hashCode)));
+  }
+
+  /** Returns whether this has the records of all names. */
+  public boolean isComplete() {
+    return isComplete;
   }
 
   public RecordTable getTable() {
@@ -86,7 +119,14 @@ public final class KnownEntries {
   }
 
   public boolean hasBackups() {
-    return !backupRows.isEmpty();
+    return !getBackupRows().isEmpty();
+  }
+
+  private IntList getBackupRows() {
+    if (backupRows == null) {
+      backupRows = BACKUPS.listMatches(loadedSnapshot, directoryId);
+    }
+    return backupRows;
   }
 
   /**
@@ -107,20 +147,21 @@ public final class KnownEntries {
 
   private Map<FileName, Backup> indexBackups(ReplicaSnapshot snapshot) {
     Map<FileName, Backup> backups = new HashMap<>();
-    backupRows.forEach(row -> {
-      EntryHistory history = EntryHistory.readWithRecentRows(table, row);
-      EntryHistory.BackupRename rename =
-          WriteTimes.correctTimestamps(snapshot, history).findBackupRename();
-      if (rename != null && table.getType(row) == RecordType.FILE) {
-        backups.merge(
-            rename.originalName(),
-            new Backup(
-                row,
-                rename.timestampMillis(),
-                Objects.requireNonNull(history.findBackupRename()).timestampMillis()),
-            BinaryOperator.maxBy(Comparator.comparingLong(Backup::renameMillis)));
-      }
-    });
+    getBackupRows()
+        .forEach(row -> {
+          EntryHistory history = EntryHistory.readWithRecentRows(table, row);
+          EntryHistory.BackupRename rename =
+              WriteTimes.correctTimestamps(snapshot, history).findBackupRename();
+          if (rename != null && table.getType(row) == RecordType.FILE) {
+            backups.merge(
+                rename.originalName(),
+                new Backup(
+                    row,
+                    rename.timestampMillis(),
+                    Objects.requireNonNull(history.findBackupRename()).timestampMillis()),
+                BinaryOperator.maxBy(Comparator.comparingLong(Backup::renameMillis)));
+          }
+        });
     if (!backups.isEmpty()) {
       int firstBackupRow = backups.values().stream().mapToInt(Backup::row).min().orElseThrow();
       int directoryRecord = table.getParentRecord(firstBackupRow);
@@ -130,7 +171,7 @@ public final class KnownEntries {
               .filter(row ->
                   table.getParentRecord(row) == directoryRecord
                       && table.getType(row).isDiskEntry());
-      IntStream.concat(Arrays.stream(rows).filter(row -> row != NONE), laterRows)
+      IntStream.concat(Records.listChildRows(loadedSnapshot, directoryId).intStream(), laterRows)
           .filter(row -> !table.getRevisionId(row).equals(Records.getId(table, row)))
           .forEach(row -> removeDisplacedBackups(backups, row));
     }
@@ -182,7 +223,7 @@ public final class KnownEntries {
     rows[slot] = row;
     hashes[slot] = name.hashCode();
     unseenSlots.set(slot);
-    if (BackupNames.mayBeBackup(name.bytes())) {
+    if (backupRows != null && BackupNames.mayBeBackup(name.bytes())) {
       backupRows.add(row);
     }
     if (name.bytes().length > nameBuffer.length) {

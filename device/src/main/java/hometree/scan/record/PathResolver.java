@@ -51,8 +51,13 @@ public final class PathResolver {
   }
 
   private @Nullable Id findChild(Id directory, FileName name, RecordType type) {
-    KnownEntries known =
-        directories.computeIfAbsent(directory, id -> new KnownEntries(snapshot, id));
+    KnownEntries known = directories.get(directory);
+    if (known == null) {
+      known = KnownEntries.ofNames(snapshot, directory, List.of(name));
+    }
+    if (known.isComplete()) {
+      directories.put(directory, known);
+    }
     int row = known.claimRow(name, type);
     return row == RecordTable.NONE ? null : Records.getId(known.getTable(), row);
   }

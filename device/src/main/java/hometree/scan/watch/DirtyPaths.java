@@ -176,6 +176,11 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
     return hasDroppedMoveSources || moveSources.containsKey(path);
   }
 
+  /** Returns whether a deletion of {@code path} has been notified, and no move from it. */
+  public synchronized boolean isDeletedWithoutMove(VolumePath path) {
+    return removals.containsPath(path) && !isMoveSource(path);
+  }
+
   /**
    * Returns true once per notified move from {@code path}, which remains a move source during the
    * caller's search for the target. Otherwise removes {@code path} from the move sources.
