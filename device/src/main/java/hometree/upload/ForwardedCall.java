@@ -34,9 +34,12 @@ final class ForwardedCall {
   private final Requester requester;
   private final CompletableFuture<Boolean> isBodyRequested = new CompletableFuture<>();
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+  private final Runnable onReceipt;
   private volatile boolean isReceived;
+  private volatile boolean isHostBusy;
 
-  ForwardedCall(UploadChannel channel, Requester requester) {
+  ForwardedCall(UploadChannel channel, Requester requester, Runnable onReceipt) {
+    this.onReceipt = onReceipt;
     this.requester = requester;
     this.channel = channel;
   }
@@ -44,6 +47,11 @@ final class ForwardedCall {
   /** Returns false if the host has evidently not begun the operation. */
   boolean isReceived() {
     return isReceived;
+  }
+
+  /** Returns whether the call has failed because the host had no room for its stream. */
+  boolean isHostBusy() {
+    return isHostBusy;
   }
 
   /**
@@ -85,7 +93,10 @@ final class ForwardedCall {
       for (boolean isConfirming = false; !reply.isDone(); ) {
         FrameType type = channel.readHeader();
         byte[] payload = channel.readPayload();
-        isReceived = true;
+        if (!isReceived && type != FrameType.BUSY) {
+          isReceived = true;
+          onReceipt.run();
+        }
         isConfirming |= type == FrameType.CONFIRM;
         // Closing the stream keeps the host from starting a change that nobody waits for.
         if (isConfirming
@@ -99,6 +110,10 @@ final class ForwardedCall {
           case CONTINUE -> isBodyRequested.complete(true);
           case REPLY -> reply.complete(UploadCodec.decodeReply(payload));
           case ERROR -> throw Protocol.decodeError(payload);
+          case BUSY -> {
+            isHostBusy = !isReceived;
+            throw new EOFException("the host is serving its limit of streams");
+          }
           case REQUEST, DATA ->
               throw new ProtocolException("the host sent a frame of type " + type);
         }

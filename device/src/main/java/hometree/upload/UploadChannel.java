@@ -26,7 +26,9 @@ final class UploadChannel implements AutoCloseable {
     /** An error code's name and a message. The stream carries no further operation. */
     ERROR,
     /** From the host before a change, and back from the member if its client still waits. */
-    CONFIRM
+    CONFIRM,
+    /** From the host, as its only frame: it serves its limit of streams, and reads no request. */
+    BUSY
   }
 
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);

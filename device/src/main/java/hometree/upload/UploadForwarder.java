@@ -1,44 +1,36 @@
 package hometree.upload;
 
-import hometree.content.ContentStream;
+import hometree.content.Deadline;
 import hometree.content.peer.ContentThrottle;
+import hometree.content.peer.Protocol;
+import hometree.content.peer.StreamQueue;
 import hometree.model.DeviceId;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
-/** Takes operations to other devices, and reuses their streams for a few seconds. Thread-safe. */
+/**
+ * Takes operations to other devices, and reuses their streams for a few seconds. An operation for
+ * which a host has no room waits. Thread-safe.
+ */
 final class UploadForwarder {
   private static final Duration OPEN_TIMEOUT = Duration.ofMillis(2500);
-  private static final Duration REUSE_TIMEOUT = Duration.ofSeconds(5);
-
-  /** Compared by identity, since its channel may be idle again later. */
-  private static final class IdleChannel {
-    final DeviceId host;
-    final UploadChannel channel;
-
-    IdleChannel(DeviceId host, UploadChannel channel) {
-      this.host = host;
-      this.channel = channel;
-    }
-  }
 
   private final UploadService.Dialer dialer;
   private final ContentThrottle throttle;
-  private final Scheduler scheduler;
   private final Executor executor;
-  private final List<IdleChannel> idleChannels = new ArrayList<>();
+  private final Map<DeviceId, StreamQueue<UploadChannel>> queues = new ConcurrentHashMap<>();
 
   UploadForwarder(UploadService.Dialer dialer, ContentThrottle throttle, Scheduler scheduler) {
     this.dialer = dialer;
     this.throttle = throttle;
-    this.scheduler = scheduler;
     executor = scheduler.getExecutor(WorkClass.BLOCKING);
   }
 
@@ -47,58 +39,63 @@ final class UploadForwarder {
       DeviceId host, UploadCodec.Request request, InputStream body, Requester requester)
       throws IOException {
     byte[] payload = UploadCodec.encodeRequest(request);
-    UploadChannel reused = takeIdleChannel(host);
-    if (reused != null) {
-      ForwardedCall call = new ForwardedCall(reused, requester);
+    StreamQueue<UploadChannel> queue =
+        queues.computeIfAbsent(host, _ -> new StreamQueue<>(0, UploadChannel::close));
+    Deadline deadline = Deadline.after(Protocol.BUSY_TIMEOUT);
+    for (boolean isRepeated = false; ; isRepeated = true) {
+      UploadChannel idle = queue.awaitTurn(isRepeated, () -> checkQueue(queue, deadline));
+      if (idle != null && idle.getStream().isSuperseded()) {
+        idle.close();
+        continue;
+      }
+      UploadChannel channel = idle != null ? idle : openChannel(host, queue);
+      ForwardedCall call =
+          new ForwardedCall(
+              channel,
+              requester,
+              () -> {
+                queue.recordReceipt();
+                if (idle == null) {
+                  queue.recordAdmission();
+                }
+              });
+      boolean isKept = false;
       try {
-        return executeCall(host, reused, call, payload, body);
+        Reply reply = call.execute(payload, body, throttle, executor);
+        isKept = queue.offerIdle(channel);
+        return reply;
       } catch (ForwardedCall.StreamException e) {
-        if (call.isReceived()) {
+        if (call.isHostBusy()) {
+          queue.recordSaturation();
+        } else if (idle == null || call.isReceived()) {
           throw e;
+        } else {
+          queue.closeIdle(); // Each of them could take as long to fail.
+        }
+      } finally {
+        if (!isKept) {
+          channel.close();
         }
       }
     }
-    ContentStream stream;
+  }
+
+  private static void checkQueue(StreamQueue<UploadChannel> queue, Deadline deadline) {
+    if (deadline.hasPassed() && queue.getReceiptAge().compareTo(Protocol.BUSY_TIMEOUT) >= 0) {
+      throw new HometreeException(
+          ErrorCode.TOO_MANY_REQUESTS,
+          "other uploads have taken all streams of the volume's host for a minute; upload fewer"
+              + " files at once");
+    }
+  }
+
+  private UploadChannel openChannel(DeviceId host, StreamQueue<UploadChannel> queue) {
     try {
-      stream = dialer.openUploadStream(host, OPEN_TIMEOUT);
+      return new UploadChannel(dialer.openUploadStream(host, OPEN_TIMEOUT));
     } catch (IOException e) {
       throw new ForwardedCall.StreamException(e);
-    }
-    UploadChannel channel = new UploadChannel(stream);
-    return executeCall(host, channel, new ForwardedCall(channel, requester), payload, body);
-  }
-
-  private Reply executeCall(
-      DeviceId host, UploadChannel channel, ForwardedCall call, byte[] payload, InputStream body)
-      throws IOException {
-    try {
-      Reply reply = call.execute(payload, body, throttle, executor);
-      releaseChannel(new IdleChannel(host, channel));
-      return reply;
-    } catch (IOException | RuntimeException e) {
-      channel.close();
-      throw e;
-    }
-  }
-
-  private synchronized @Nullable UploadChannel takeIdleChannel(DeviceId host) {
-    for (int index = idleChannels.size() - 1; index >= 0; index--) {
-      IdleChannel idle = idleChannels.get(index);
-      if (idle.host.equals(host) && !idle.channel.getStream().isSuperseded()) {
-        return idleChannels.remove(index).channel;
-      }
-    }
-    return null;
-  }
-
-  private synchronized void releaseChannel(IdleChannel idle) {
-    idleChannels.add(idle);
-    scheduler.startTimer(REUSE_TIMEOUT, () -> executor.execute(() -> closeIfIdle(idle)));
-  }
-
-  private synchronized void closeIfIdle(IdleChannel idle) {
-    if (idleChannels.remove(idle)) {
-      idle.channel.close();
+    } finally {
+      queue.endDial();
     }
   }
 }

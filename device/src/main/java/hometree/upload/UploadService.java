@@ -23,7 +23,6 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,11 +41,10 @@ public final class UploadService implements AutoCloseable {
   private final Tree tree;
   private final VolumeManager volumes;
   private final ManagedVolumes managedVolumes;
-  private final Scheduler scheduler;
+  private final UploadServer server;
   private final UploadForwarder forwarder;
   private final Job expiry;
   private final Map<Id, HostedVolume> hostedVolumes = new ConcurrentHashMap<>();
-  private final Semaphore streamPermits = new Semaphore(ContentServer.MAX_STREAM_COUNT);
 
   public UploadService(
       Replica replica,
@@ -60,7 +58,7 @@ public final class UploadService implements AutoCloseable {
     this.tree = tree;
     this.volumes = volumes;
     this.managedVolumes = managedVolumes;
-    this.scheduler = scheduler;
+    server = new UploadServer(this::executeLocally, scheduler, ContentServer.MAX_STREAM_COUNT);
     forwarder =
         new UploadForwarder(dialer, new ContentThrottle(peers, System::nanoTime), scheduler);
     expiry =
@@ -107,16 +105,10 @@ public final class UploadService implements AutoCloseable {
 
   /** Answers the operations of the member {@code device} until {@code stream} ends. */
   public void serveStream(DeviceId device, ContentStream stream) {
-    if (!streamPermits.tryAcquire()) {
-      stream.close();
-      return;
-    }
     try {
-      new UploadSession(new UploadChannel(stream), this::executeLocally, scheduler).run();
+      server.serveStream(stream);
     } catch (IOException e) {
       LOG.debug("an upload stream from device {} ended: {}", device, e.toString());
-    } finally {
-      streamPermits.release();
     }
   }
 

@@ -85,12 +85,25 @@ final class UploadSession implements Requester {
           sendAnswer(FrameType.REPLY, UploadCodec.encodeReply(reply));
         } catch (HometreeException e) {
           sendAnswer(FrameType.ERROR, Protocol.encodeError(e));
-          channel.getStream().setReadTimeout(DRAIN_TIMEOUT);
-          channel.getStream().getInput().transferTo(OutputStream.nullOutputStream());
+          drainInput();
           return;
         }
       }
     }
+  }
+
+  /** Tells the member to wait, and ends the stream. */
+  void refuse() throws IOException {
+    try (heartbeats;
+        channel) {
+      channel.sendFrame(FrameType.BUSY, new byte[0]);
+      drainInput();
+    }
+  }
+
+  private void drainInput() throws IOException {
+    channel.getStream().setReadTimeout(DRAIN_TIMEOUT);
+    channel.getStream().getInput().transferTo(OutputStream.nullOutputStream());
   }
 
   @Override

@@ -50,9 +50,9 @@ import java.util.function.Function;
 
 /** Devices whose content travels over loopback sockets and whose metadata moves only on request. */
 public final class ContentHousehold implements AutoCloseable {
-  private record SocketStream(Socket socket, InputStream input, OutputStream output)
+  public record SocketStream(Socket socket, InputStream input, OutputStream output)
       implements ContentStream {
-    SocketStream(Socket socket) throws IOException {
+    public SocketStream(Socket socket) throws IOException {
       this(socket, socket.getInputStream(), socket.getOutputStream());
       socket.setTcpNoDelay(true);
     }

@@ -38,12 +38,15 @@ public final class ConnectionPool implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Response(PeerConnection connection, byte[] result, @Nullable ChunkRun firstRun) {}
 
+  /** Few, because a relay counts idle streams too. */
+  private static final int LASTING_IDLE_COUNT = 8;
+
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
 
   private final ContentPeers peers;
   private final ContentThrottle throttle;
-  private final Map<DeviceId, StreamQueue> queues = new ConcurrentHashMap<>();
+  private final Map<DeviceId, StreamQueue<PeerConnection>> queues = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   public ConnectionPool(ContentPeers peers, ContentThrottle throttle) {
@@ -79,7 +82,7 @@ public final class ConnectionPool implements AutoCloseable {
   /** Sends {@code request} to the device of {@code attempt}, and keeps the connection. */
   Response send(PeerRequest request, Attempt attempt) throws IOException {
     DeviceId device = attempt.getDevice();
-    StreamQueue queue = getQueue(device);
+    StreamQueue<PeerConnection> queue = getQueue(device);
     for (boolean isRepeated = false; ; isRepeated = true) {
       requireReachable(device);
       PeerConnection idle = queue.awaitTurn(isRepeated, () -> checkQueuedAttempt(attempt, queue));
@@ -124,7 +127,8 @@ public final class ConnectionPool implements AutoCloseable {
     }
   }
 
-  private void checkQueuedAttempt(Attempt attempt, StreamQueue queue) throws IOException {
+  private void checkQueuedAttempt(Attempt attempt, StreamQueue<PeerConnection> queue)
+      throws IOException {
     attempt.setStage(Stage.QUEUED);
     if (attempt.isCancelled() || closed) {
       throw new InterruptedIOException("the request is no longer needed");
@@ -142,7 +146,8 @@ public final class ConnectionPool implements AutoCloseable {
   }
 
   /** Dials on another thread, so that this one can watch the device meanwhile. */
-  private PeerConnection openConnection(IdleTimeout timeout, StreamQueue queue) throws IOException {
+  private PeerConnection openConnection(IdleTimeout timeout, StreamQueue<PeerConnection> queue)
+      throws IOException {
     DeviceId device = timeout.device();
     CompletableFuture<PeerConnection> opened = new CompletableFuture<>();
     SystemTaskRunner.NETWORK_EXECUTOR.execute(() -> {
@@ -201,7 +206,8 @@ public final class ConnectionPool implements AutoCloseable {
     getQueue(device).closeIdle();
   }
 
-  private StreamQueue getQueue(DeviceId device) {
-    return queues.computeIfAbsent(device, _ -> new StreamQueue());
+  private StreamQueue<PeerConnection> getQueue(DeviceId device) {
+    return queues.computeIfAbsent(
+        device, _ -> new StreamQueue<>(LASTING_IDLE_COUNT, PeerConnection::close));
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The idle streams to one device, and the requests that wait for one of them or for their turn to
  * dial. See {@code journal/overload.md}. Thread-safe.
  */
-final class StreamQueue {
+public final class StreamQueue<C> {
   /** A quarter of the handshakes that a device accepts at once. */
   static final int MAX_DIAL_COUNT = 32;
 
@@ -24,22 +25,21 @@ final class StreamQueue {
    */
   private static final int MAX_IDLE_COUNT = 48;
 
-  /** Further idle streams last {@link #SURPLUS_LIFETIME}, because a relay counts them too. */
-  private static final int LASTING_IDLE_COUNT = 8;
-
   private static final Duration SURPLUS_LIFETIME = Duration.ofSeconds(5);
   private static final Duration IDLE_LIFETIME = Protocol.IDLE_TIMEOUT.minusSeconds(10);
   private static final Duration SATURATED_DIAL_INTERVAL = Duration.ofMillis(500);
   private static final Duration REAR_POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** Runs whenever a request has to go on waiting, and throws to end the wait. */
-  interface WaitCheck {
+  public interface WaitCheck {
     void run() throws IOException;
   }
 
-  private record IdleStream(PeerConnection connection, Deadline surplusExpiry, Deadline expiry) {}
+  private record IdleStream<C>(C connection, Deadline surplusExpiry, Deadline expiry) {}
 
-  private final Deque<IdleStream> idleStreams = new ArrayDeque<>();
+  private final int lastingIdleCount;
+  private final Consumer<C> closeStream;
+  private final Deque<IdleStream<C>> idleStreams = new ArrayDeque<>();
   private final Deque<Thread> waiters = new ArrayDeque<>();
   private volatile long receiptNanos = System.nanoTime();
   private int dialCount;
@@ -48,12 +48,18 @@ final class StreamQueue {
   /** When to dial again, if the device has had no room for the latest new stream. */
   private @Nullable Deadline saturatedUntil;
 
+  /** Idle streams beyond {@code lastingIdleCount} last only {@link #SURPLUS_LIFETIME}. */
+  public StreamQueue(int lastingIdleCount, Consumer<C> closeStream) {
+    this.lastingIdleCount = lastingIdleCount;
+    this.closeStream = closeStream;
+  }
+
   /**
    * Returns an idle stream, or null if the caller must dial one and then call {@link #endDial}.
    *
    * @param isRepeated whether the request has had its turn, and so goes before the others
    */
-  @Nullable PeerConnection awaitTurn(boolean isRepeated, WaitCheck check) throws IOException {
+  public @Nullable C awaitTurn(boolean isRepeated, WaitCheck check) throws IOException {
     Thread thread = Thread.currentThread();
     synchronized (this) {
       var _ = isRepeated ? waiters.offerFirst(thread) : waiters.offerLast(thread);
@@ -85,46 +91,46 @@ final class StreamQueue {
     }
   }
 
-  synchronized void endDial() {
+  public synchronized void endDial() {
     dialCount--;
     wakeWaiters();
   }
 
   /** Notes that the device has had no room for a new stream. */
-  synchronized void recordSaturation() {
+  public synchronized void recordSaturation() {
     saturatedUntil = Deadline.after(SATURATED_DIAL_INTERVAL);
   }
 
   /** Notes that the device serves a new stream. */
-  synchronized void recordAdmission() {
+  public synchronized void recordAdmission() {
     saturatedUntil = null;
     wakeWaiters();
   }
 
   /** Returns how long ago the device last confirmed a request, on any stream. */
-  Duration getReceiptAge() {
+  public Duration getReceiptAge() {
     return Duration.ofNanos(System.nanoTime() - receiptNanos);
   }
 
-  void recordReceipt() {
+  public void recordReceipt() {
     receiptNanos = System.nanoTime();
   }
 
   /** Returns whether the queue has taken ownership of {@code connection}. */
-  synchronized boolean offerIdle(PeerConnection connection) {
+  public synchronized boolean offerIdle(C connection) {
     if (idleStreams.size() >= MAX_IDLE_COUNT + waiters.size()) {
       return false;
     }
     idleStreams.addLast(
-        new IdleStream(
+        new IdleStream<>(
             connection, Deadline.after(SURPLUS_LIFETIME), Deadline.after(IDLE_LIFETIME)));
     scheduleExpiry();
     wakeWaiters();
     return true;
   }
 
-  synchronized void closeIdle() {
-    idleStreams.forEach(idle -> idle.connection().close());
+  public synchronized void closeIdle() {
+    idleStreams.forEach(idle -> closeStream.accept(idle.connection()));
     idleStreams.clear();
   }
 
@@ -136,7 +142,7 @@ final class StreamQueue {
     return waiters.stream().limit(idleStreams.size() + dialRoom);
   }
 
-  private @Nullable PeerConnection claimIdleOrDial() {
+  private @Nullable C claimIdleOrDial() {
     if (!idleStreams.isEmpty()) {
       return idleStreams.removeLast().connection();
     }
@@ -154,7 +160,7 @@ final class StreamQueue {
   }
 
   private void scheduleExpiry() {
-    if (!isExpiryScheduled && idleStreams.size() > LASTING_IDLE_COUNT) {
+    if (!isExpiryScheduled && idleStreams.size() > lastingIdleCount) {
       isExpiryScheduled = true;
       SystemTaskRunner.executeAfter(SURPLUS_LIFETIME.dividedBy(4), this::runExpiry);
     }
@@ -167,12 +173,12 @@ final class StreamQueue {
   }
 
   private void closeExpired() {
-    for (IdleStream oldest = idleStreams.peekFirst();
+    for (IdleStream<C> oldest = idleStreams.peekFirst();
         oldest != null
-            && (idleStreams.size() > LASTING_IDLE_COUNT ? oldest.surplusExpiry() : oldest.expiry())
+            && (idleStreams.size() > lastingIdleCount ? oldest.surplusExpiry() : oldest.expiry())
                 .hasPassed();
         oldest = idleStreams.peekFirst()) {
-      idleStreams.removeFirst().connection().close();
+      closeStream.accept(idleStreams.removeFirst().connection());
     }
   }
 }

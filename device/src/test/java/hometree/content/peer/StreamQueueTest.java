@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class StreamQueueTest {
-  private final StreamQueue queue = new StreamQueue();
+  private final StreamQueue<PeerConnection> queue = new StreamQueue<>(0, PeerConnection::close);
 
   @Test
   void requestWaitsWhileTheLimitOfDialsIsRunning() {
