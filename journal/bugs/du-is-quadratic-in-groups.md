@@ -9,3 +9,4 @@
 **Fix.** It walks the locations that the parent's listing returns.
 
 **Test.** `HeapBoundsTest.diskUsageAllocatesInProportionToTheGroups`.
+The finder's script, `du_of_folder_grouped_by_day_takes_half_a_minute`, depends on the processor and is not in the repository. It held in one run after the fix.

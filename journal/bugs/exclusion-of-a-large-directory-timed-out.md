@@ -9,3 +9,4 @@
 **Fix.** `ApiRequest` gives no read timeout to any change of a volume or a backup. The device still reports a disk that does not answer. A frozen device now makes these commands wait, as it did `volume rescan`.
 
 **Test.** `ApiRequestTest`.
+The finder's script, `exclude_of_large_directory_reports_failure`, depends on the processor and is not in the repository. It held in one run after the fix.

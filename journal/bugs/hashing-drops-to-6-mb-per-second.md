@@ -11,3 +11,4 @@
 **Cost.** On an AMD EPYC with AVX-512, one thread of AES-GCM falls from 6.7 and 7.8 GB/s to 2.6 and 3.0. SHA-256 stays at 1.6 GB/s.
 
 **Test.** `jvm_uses_avx_512.py` reads the JVM's setting for three commands. It cannot show the rate.
+The finder's script, `put_of_large_file_drops_to_6_mb_per_second`, depends on the processor and is not in the repository. It held in one run after the fix.

@@ -9,3 +9,4 @@
 **Fix.** `SharedHashing`: a request joins the running work on the same content version. Only `whereis --verify` always reads from the start.
 
 **Test.** `SharedHashingTest.repeatedRequestsForADigestJoinTheFirst`.
+The finder's script, `pin_of_large_file_restarts_its_hashing`, depends on the processor and is not in the repository. It held in one run after the fix.

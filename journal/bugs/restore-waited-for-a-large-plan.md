@@ -10,3 +10,4 @@
 For an earlier time these include every unplanned change, so such a restore is slower, but each of its queries is bounded. Other commands time out only after 55 s without a step of the job, and a deletion cancels the plan.
 
 **Test.** `RestoreDuringPlanTest`, which blocks the plan instead of making it large; `CommandQueueTest`.
+The finder's script, `large_backup_plan_blocks_restore`, depends on the processor and is not in the repository. It held in one run after the fix.

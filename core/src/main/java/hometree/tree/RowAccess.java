@@ -12,6 +12,9 @@ import hometree.tree.listing.TreeState;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.rule.Rule;
 import hometree.tree.structure.DiskLayout;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -55,6 +58,38 @@ public final class RowAccess {
         contents.subfolders(),
         listing == null ? Bitmaps.EMPTY : listing.rows,
         row -> listing != null && listing.createChild(location, "", row).omitsHidden());
+  }
+
+  /**
+   * Returns whether {@code isCounted} accepts more than {@code limit} distinct files below {@code
+   * path}. It reads no name, and stops at the limit.
+   */
+  public boolean exceedsFileCount(String path, IntPredicate isCounted, int limit) {
+    RoaringBitmap fileRows = new RoaringBitmap();
+    int fileCount = 0;
+    Deque<Location> locations = new ArrayDeque<>();
+    locations.push(new Navigator(state, false).resolvePath(path));
+    while (!locations.isEmpty()) {
+      Children children = getChildren(locations.pop());
+      children.locations().forEach(locations::push);
+      for (int top : children.rows()) {
+        IntArrayList pending = IntArrayList.of(top);
+        while (!pending.isEmpty()) {
+          int row = pending.popInt();
+          if (hasHiddenAttribute(row) && children.omitsHidden().test(top)) {
+            continue;
+          }
+          forEachChildRow(row, pending::add);
+          if (state.table.getType(row) == RecordType.FILE
+              && isCounted.test(row)
+              && fileRows.checkedAdd(row)
+              && ++fileCount > limit) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code path} is a folder or group whose rule counts copies. */

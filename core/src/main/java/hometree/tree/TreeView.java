@@ -75,6 +75,9 @@ public interface TreeView extends TreeReader {
   /** Returns a page of the records that have open conflicts, ordered by ID and field. */
   Page<Conflict> listConflicts(int limit, @Nullable String cursor);
 
+  /** Returns a page of only the conflict that has {@code revision} as a leaf, or an empty one. */
+  Page<Conflict> findConflict(Id revision);
+
   /**
    * Returns a page of the annotations that no entry shows, ordered by ID.
    *

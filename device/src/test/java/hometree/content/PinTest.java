@@ -62,6 +62,16 @@ class PinTest extends ContentTestBase {
   }
 
   @Test
+  void requestWhoseClientHasLeftIsDropped() {
+    publishFile("a", OLD_BYTES);
+
+    assertThat(laptop.pins.addPin("/Devices/nas", false, () -> false)).isFalse();
+    assertThat(laptop.pins.getPinCount()).isZero();
+    assertThat(laptop.pins.addPin("/Devices/nas", false, () -> true)).isTrue();
+    assertThat(laptop.pins.getPinCount()).isOne();
+  }
+
+  @Test
   void interruptedDownloadIsReportedAndResumesAfterARestart() {
     nas.content.getDigest(publishFile("a", OLD_BYTES), "/a"); // Later reads are the download's.
     household.replicateAll();

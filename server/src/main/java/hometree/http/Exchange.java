@@ -173,6 +173,11 @@ public final class Exchange implements AutoCloseable {
     return spool.openBody();
   }
 
+  /** Returns false if the client has closed its connection. Discards the request body. */
+  public boolean isClientConnected() {
+    return createClientConnection().isConnected();
+  }
+
   ClientConnection createClientConnection() {
     return new ClientConnection(request, response);
   }

@@ -605,6 +605,7 @@ paths:
     get:
       summary: One page of the open conflicts
       parameters:
+        - { name: revision, in: query, schema: { type: string }, description: Lists only the conflict that has this revision as its winner or as a loser }
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:

@@ -10,7 +10,6 @@ import hometree.cli.output.Json;
 import hometree.cli.output.Table;
 import hometree.cli.output.Terminal;
 import hometree.model.Id;
-import hometree.runtime.SpooledList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,15 +54,13 @@ final class ConflictsCommand implements Runnable {
   }
 
   private List<String> findCompetingRevisions(String keptRevision) {
-    try (SpooledList<JsonNode> conflicts = context.getClient().fetchEntries(ApiRequest.get(PATH))) {
-      for (JsonNode conflict : conflicts) {
-        List<String> revisions = new ArrayList<>();
-        revisions.add(conflict.path("winner").path("revision").asText());
-        conflict.path("losers").forEach(loser -> revisions.add(loser.path("revision").asText()));
-        if (revisions.remove(keptRevision)) {
-          return revisions;
-        }
-      }
+    ApiRequest request = ApiRequest.get(PATH).withParameter("revision", keptRevision);
+    JsonNode conflict = context.getClient().sendRequest(request).path("entries").path(0);
+    List<String> revisions = new ArrayList<>();
+    revisions.add(conflict.path("winner").path("revision").asText());
+    conflict.path("losers").forEach(loser -> revisions.add(loser.path("revision").asText()));
+    if (revisions.remove(keptRevision)) {
+      return revisions;
     }
     throw new CommandException(
         "no open conflict has revision " + keptRevision + ": \"hometree conflicts\" lists them");

@@ -29,8 +29,11 @@ public enum Kind {
 
   /** Returns whether a file with {@code name} and {@code size} is a photo or video. */
   public static boolean isMediaFile(String name, long size) {
-    Kind kind = ExtensionCodes.classifyFile(name, size);
-    return kind == PHOTO || kind == VIDEO;
+    return ExtensionCodes.classifyFile(name, size).isMedia();
+  }
+
+  public boolean isMedia() {
+    return this == PHOTO || this == VIDEO;
   }
 
   /** Returns the name that rules use, such as {@code photo}. */

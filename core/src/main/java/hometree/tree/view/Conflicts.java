@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,7 @@ public final class Conflicts {
   }
 
   private int[] sortConflictedRows() {
-    IntArrayList conflicted = findConflictedRows(state, isForGuest);
+    IntArrayList conflicted = findConflictedRows(state, isForGuest, _ -> true);
     conflicted.sort((int a, int b) -> {
       int order = getSubject(a).compareTo(getSubject(b));
       return order != 0 ? order : getField(a).compareTo(getField(b));
@@ -73,13 +74,24 @@ public final class Conflicts {
 
   /** Returns the record with the winner of the conflict that has {@code revision} as a leaf. */
   public static @Nullable RecordKey findRecord(TreeState state, Id revision) {
-    return findConflictedRows(state, /* isForGuest= */ false)
+    int[] rows = findRowsWithLeaf(state, /* isForGuest= */ false, revision);
+    return rows.length == 0 ? null : readConflict(state, rows[0]).key();
+  }
+
+  /** Returns the conflict that has {@code revision} as a leaf, if there is one. */
+  PageSource<Conflict> openSource(Id revision) {
+    return new RowListSource<>(
+        findRowsWithLeaf(state, isForGuest, revision), this::describeConflicts);
+  }
+
+  private static int[] findRowsWithLeaf(TreeState state, boolean isForGuest, Id revision) {
+    Predicate<List<Revision>> hasLeaf =
+        leaves -> leaves.stream().anyMatch(leaf -> leaf.id().equals(revision));
+    return findConflictedRows(state, isForGuest, row -> hasLeaf.test(state.table.readLeaves(row)))
         .intStream()
-        .mapToObj(row -> readConflict(state, row))
-        .filter(record -> record.leaves().stream().anyMatch(leaf -> leaf.id().equals(revision)))
-        .map(RecordState::key)
-        .findFirst()
-        .orElse(null);
+        .filter(row -> hasLeaf.test(readConflict(state, row).leaves()))
+        .limit(1)
+        .toArray();
   }
 
   private List<Conflict> describeConflicts(int[] page) {
@@ -108,8 +120,12 @@ public final class Conflicts {
     return conflicts;
   }
 
-  /** Returns the row of the winner of each conflict. */
-  private static IntArrayList findConflictedRows(TreeState state, boolean isForGuest) {
+  /**
+   * Returns the row of the winner of each conflict. It may omit those of an entry's annotations if
+   * {@code isRelevant} accepts none of their rows.
+   */
+  private static IntArrayList findConflictedRows(
+      TreeState state, boolean isForGuest, IntPredicate isRelevant) {
     ReplicaSnapshot snapshot = state.snapshot;
     IntArrayList conflicted = new IntArrayList();
     RoaringBitmap entries = state.annotations.getConflictedMembers().clone();
@@ -119,7 +135,7 @@ public final class Conflicts {
       String field = state.table.getField(state.table.getRecord(row));
       if (Fields.isAnnotation(field)) {
         // What an alias has not passed on is listed as missing instead.
-        if (!Identities.isAlias(state, state.table.getParentRecord(row))) {
+        if (isRelevant.test(row) && !Identities.isAlias(state, state.table.getParentRecord(row))) {
           entries.add(state.table.getParentRecord(row));
         }
       } else if (Fields.isVisible(field) && !state.isWithheld(row, isForGuest)) {

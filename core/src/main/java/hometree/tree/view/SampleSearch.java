@@ -8,6 +8,8 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.tree.identity.DirectorySample;
 import hometree.tree.identity.DirectorySample.SampledFile;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,7 @@ final class SampleSearch {
 
   private final ReplicaSnapshot snapshot;
   private final Map<Metadata, List<Sampled>> filesByMetadata = new HashMap<>();
+  private final LongSet sizes = new LongOpenHashSet();
 
   /** By missing directory: how many of its sampled files each existing directory's row has. */
   private final Map<Id, Map<Integer, Integer>> fileCounts = new HashMap<>();
@@ -38,6 +41,7 @@ final class SampleSearch {
       List<Sampled> files =
           filesByMetadata.computeIfAbsent(
               new Metadata(file.size(), file.modifiedMillis()), _ -> new ArrayList<>(1));
+      sizes.add(file.size());
       if (files.size() < MAX_DIRECTORIES_PER_FILE) {
         files.add(new Sampled(directory, file));
       }
@@ -47,6 +51,9 @@ final class SampleSearch {
   /** Counts the live entry in {@code row}; call it after every {@link #addDirectory}. */
   void examineRow(int row) {
     RecordTable table = snapshot.getTable();
+    if (!sizes.contains(table.getSize(row))) {
+      return;
+    }
     Metadata metadata = new Metadata(table.getSize(row), table.getModifiedMillis(row));
     for (Sampled sampled : filesByMetadata.getOrDefault(metadata, List.of())) {
       int directoryRow = sampled.file().findDirectoryRow(snapshot, row);

@@ -209,6 +209,12 @@ public final class SnapshotView extends AbstractView implements TreeView {
   }
 
   @Override
+  public Page<Conflict> findConflict(Id revision) {
+    return readListPage(
+        cursors.conflicts(), () -> new Conflicts(state, isForGuest).openSource(revision), 1, null);
+  }
+
+  @Override
   public Page<MissingEntry> searchMissing(MissingQuery query, int limit, @Nullable String cursor) {
     return readListPage(
         cursors.missingEntries(),

@@ -12,14 +12,19 @@ import hometree.tree.MissingQuery;
 import hometree.tree.Suggestion;
 import hometree.tree.Suggestion.Evidence;
 import hometree.tree.column.Names;
+import hometree.tree.column.RowColumns;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Exclusions;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.TreeState;
+import hometree.tree.name.EntryNames;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -27,13 +32,11 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -48,6 +51,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class Suggestions {
   private static final int MAX_SUGGESTIONS = 3;
   private static final long NO_KEY = 0;
+  private static final long ANY_CONTENT = 1;
   private static final List<Content> CONTENTS = List.of(Content.values());
   private static final List<Location> LOCATIONS = List.of(Location.values());
 
@@ -108,8 +112,14 @@ final class Suggestions {
   private final CanonicalPaths paths;
   private final List<String> sourceNames;
   private final List<String> targetNames;
-  private final LongSet sizes = new LongOpenHashSet();
-  private final Set<String> names = new HashSet<>();
+  private final long[] targetPath;
+
+  // Every key of a subject includes one of its names, its size and mtime, or its digest.
+  private final IntSet nameHashes = new IntOpenHashSet();
+  private final LongSet metadataHashes = new LongOpenHashSet();
+  private final LongSet digestHashes = new LongOpenHashSet();
+  private final LongSet sizesWithDigest = new LongOpenHashSet();
+
   private final Long2IntMap firstRows = new Long2IntOpenHashMap();
   private final Long2IntMap secondRows = new Long2IntOpenHashMap();
   private final Map<Integer, Subject> subjectsByRow = new HashMap<>();
@@ -118,6 +128,11 @@ final class Suggestions {
   /** By existing row: the rank at which each subject has it as its first match. */
   private final Map<Integer, IntList> claimedRanks = new HashMap<>();
 
+  /** The directory of the latest candidate, whose siblings mostly have the next rows. */
+  private int directoryRecord = NONE;
+
+  private long[] directoryPath = new long[0];
+
   Suggestions(TreeState state, MissingQuery query, List<Subject> subjects) {
     this.state = state;
     snapshot = state.snapshot;
@@ -125,20 +140,18 @@ final class Suggestions {
     missingEntries = new MissingEntries(state);
     sourceNames = splitFolded(query.sourcePath());
     targetNames = splitFolded(query.targetPath());
+    targetPath = hashNames(targetNames);
     SampleSearch samples = new SampleSearch(snapshot);
     for (Subject subject : subjects) {
       addSubject(subject);
       samples.addDirectory(subject.member());
     }
-    for (int row = 0; row < snapshot.getRowCount() && !subjects.isEmpty(); row++) {
-      if (snapshot.isLive(row) && table.getType(row).isDiskEntry()) {
-        examineRow(row);
-        samples.examineRow(row);
-      }
+    if (!subjects.isEmpty()) {
+      examineRows(samples);
     }
     for (Subject subject : subjects) {
       for (int row : samples.listCopies(subject.member())) {
-        addCandidate(row, null, subject.member().toString());
+        addCandidate(row, NO_KEY, hashText(subject.member().toString()));
       }
       rankMatches(subject);
     }
@@ -166,11 +179,17 @@ final class Suggestions {
 
   private void addSubject(Subject subject) {
     subjectsByRow.put(subject.row(), subject);
-    names.add(splitFolded(subject.lastPath()).getLast());
-    if (subject.anchor().getSize() > 0) {
-      sizes.add(subject.anchor().getSize());
+    nameHashes.add(Names.computeHash(splitFolded(subject.lastPath()).getLast()));
+    nameHashes.add(Names.computeHash(computePosition(subject).getLast()));
+    Anchor anchor = subject.anchor();
+    if (anchor.getSize() > 0) {
+      metadataHashes.add(hashMetadata(anchor.getSize(), anchor.getModifiedMillis()));
     }
-    names.add(computePosition(subject).getLast());
+    String digest = findDigest(subject);
+    if (digest != null) {
+      digestHashes.add(hashText(digest));
+      sizesWithDigest.add(anchor.getSize());
+    }
     for (long key : computeKeys(subject)) {
       if (key != NO_KEY) {
         firstRows.put(key, NONE);
@@ -178,28 +197,42 @@ final class Suggestions {
     }
   }
 
-  private void examineRow(int row) {
-    if (sizes.contains(table.getSize(row))
-        || names.contains(Names.foldText(Names.decodeName(table.readData(row))))) {
-      addCandidate(
-          row,
-          findDigest(row),
-          table.getType(row) == RecordType.DIRECTORY
-              ? null
-              : formatMetadata(table.getSize(row), table.getModifiedMillis(row)));
+  private void examineRows(SampleSearch samples) {
+    RowColumns columns = state.getColumns();
+    for (int row = 0; row < snapshot.getRowCount(); row++) {
+      if (snapshot.isLive(row) && table.getType(row).isDiskEntry()) {
+        examineRow(row, columns.getNameHash(row));
+        samples.examineRow(row);
+      }
     }
   }
 
-  private void addCandidate(int row, @Nullable String digest, @Nullable String metadata) {
-    Anchor anchor = state.isShown(row) ? Anchor.describeEntry(snapshot, getId(row)) : null;
-    if (anchor == null) {
+  private void examineRow(int row, int nameHash) {
+    long size = table.getSize(row);
+    long digest = sizesWithDigest.contains(size) ? hashText(findDigest(row)) : NO_KEY;
+    long metadata =
+        table.getType(row) == RecordType.DIRECTORY
+            ? NO_KEY
+            : hashMetadata(size, table.getModifiedMillis(row));
+    if (nameHashes.contains(nameHash)
+        || metadataHashes.contains(metadata)
+        || digestHashes.contains(digest)) {
+      addCandidate(row, digest, metadata);
+    }
+  }
+
+  private void addCandidate(int row, long digest, long metadata) {
+    long[] path = state.isShown(row) ? findPath(row) : null;
+    if (path == null
+        || path.length < targetPath.length
+        || !Arrays.equals(path, 0, targetPath.length, targetPath, 0, targetPath.length)) {
       return;
     }
-    List<String> path = splitFolded(missingEntries.formatPath(anchor));
-    if (!startsWith(path, targetNames)) {
+    long[] keys = computeKeys(table.getType(row), digest, metadata, path, path);
+    if (!hasRoom(keys) || Anchor.describeEntry(snapshot, getId(row)) == null) {
       return;
     }
-    for (long key : computeKeys(table.getType(row), digest, metadata, path, path)) {
+    for (long key : keys) {
       int firstRow = firstRows.getOrDefault(key, row);
       if (firstRow == NONE) {
         firstRows.put(key, row);
@@ -207,6 +240,35 @@ final class Suggestions {
         secondRows.putIfAbsent(key, row);
       }
     }
+  }
+
+  private boolean hasRoom(long[] keys) {
+    for (long key : keys) {
+      if (firstRows.containsKey(key) && !secondRows.containsKey(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the hash of each name in the path of {@code row}, or null if it has none. */
+  private long @Nullable [] findPath(int row) {
+    String name = Names.decodeName(table.readData(row));
+    if (!EntryNames.isValid(name) || table.getParentRecord(row) != directoryRecord) {
+      Anchor anchor = Anchor.describeEntry(snapshot, getId(row));
+      if (anchor == null) {
+        return null;
+      }
+      long[] path = hashNames(splitFolded(missingEntries.formatPath(anchor)));
+      if (EntryNames.isValid(name)) {
+        directoryRecord = table.getParentRecord(row);
+        directoryPath = Arrays.copyOf(path, path.length - 1);
+      }
+      return path;
+    }
+    long[] path = Arrays.copyOf(directoryPath, directoryPath.length + 1);
+    path[directoryPath.length] = hashText(Names.foldText(name));
+    return path;
   }
 
   private void rankMatches(Subject subject) {
@@ -278,48 +340,66 @@ final class Suggestions {
     RecordType type = table.getType(subject.row());
     return computeKeys(
         type,
-        findDigest(subject),
+        hashText(findDigest(subject)),
         type == RecordType.DIRECTORY
-            ? subject.member().toString()
-            : formatMetadata(subject.anchor().getSize(), subject.anchor().getModifiedMillis()),
-        splitFolded(subject.lastPath()),
-        computePosition(subject));
+            ? hashText(subject.member().toString())
+            : hashMetadata(subject.anchor().getSize(), subject.anchor().getModifiedMillis()),
+        hashNames(splitFolded(subject.lastPath())),
+        hashNames(computePosition(subject)));
   }
 
   /** Returns the key of each rank; {@link #NO_KEY} where its content is unknown. */
   private static long[] computeKeys(
-      RecordType type,
-      @Nullable String digest,
-      @Nullable String metadata,
-      List<String> path,
-      List<String> position) {
+      RecordType type, long digest, long metadata, long[] path, long[] position) {
     long[] keys = new long[RANK_COUNT];
     for (int rank = 0; rank < RANK_COUNT; rank++) {
-      String content =
+      long content =
           switch (getContent(rank)) {
             case DIGEST -> digest;
             case SIZE_AND_MTIME -> metadata;
-            case ANY -> "";
+            case ANY -> ANY_CONTENT;
           };
-      List<String> location =
-          switch (getLocation(rank)) {
-            case POSITION -> position;
-            case LAST_THREE_NAMES -> path.subList(Math.max(0, path.size() - 3), path.size());
-            case LAST_TWO_NAMES -> path.subList(Math.max(0, path.size() - 2), path.size());
-            case NAME -> List.of(path.getLast());
-            case ANY -> List.of();
-          };
-      if (content != null) {
-        String text = rank + "/" + type + "/" + content + "/" + String.join("/", location);
-        keys[rank] = ByteBuffer.wrap(Sha256.computeDigest(text.getBytes(UTF_8))).getLong();
+      if (content == NO_KEY) {
+        continue;
       }
+      long key = mixHash(mixHash(content, rank), type.getCode());
+      keys[rank] =
+          switch (getLocation(rank)) {
+            case POSITION -> mixLastNames(key, position, position.length);
+            case LAST_THREE_NAMES -> mixLastNames(key, path, 3);
+            case LAST_TWO_NAMES -> mixLastNames(key, path, 2);
+            case NAME -> mixLastNames(key, path, 1);
+            case ANY -> key;
+          };
     }
     return keys;
   }
 
+  private static long mixLastNames(long hash, long[] path, int nameCount) {
+    long result = hash;
+    for (int index = Math.max(0, path.length - nameCount); index < path.length; index++) {
+      result = mixHash(result, path[index]);
+    }
+    return result;
+  }
+
+  private static long mixHash(long hash, long value) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(hash) + value);
+  }
+
+  private static long[] hashNames(List<String> names) {
+    return names.stream().mapToLong(Suggestions::hashText).toArray();
+  }
+
+  private static long hashText(@Nullable String text) {
+    return text == null
+        ? NO_KEY
+        : ByteBuffer.wrap(Sha256.computeDigest(text.getBytes(UTF_8))).getLong();
+  }
+
   /** Empty files have no content to compare. */
-  private static @Nullable String formatMetadata(long size, long modifiedMillis) {
-    return size == 0 ? null : size + "@" + modifiedMillis;
+  private static long hashMetadata(long size, long modifiedMillis) {
+    return size == 0 ? NO_KEY : mixHash(size, modifiedMillis);
   }
 
   private @Nullable String findDigest(Subject subject) {

@@ -15,11 +15,13 @@ import hometree.runtime.WorkClass;
 import hometree.store.KeyValueStore;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
+import hometree.tree.RowAccess;
 import hometree.tree.TreeView;
 import hometree.tree.identity.PinnedDirectories;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,10 @@ import org.slf4j.LoggerFactory;
 /** Adds, removes and reports this device's pins, whose content arrives in the background. */
 public final class PinManager implements AutoCloseable {
   public static final int MAX_PIN_COUNT = 1000;
+
+  private static final String FILE_COUNT_EXCESS =
+      "the pins would cover more than the %d files that this device's heap allows; pin less"
+          .formatted(PinPlan.MAX_FILE_COUNT);
 
   private static final Logger LOG = LoggerFactory.getLogger(PinManager.class);
 
@@ -97,8 +103,20 @@ public final class PinManager implements AutoCloseable {
    *
    * @param thumbnailsOnly whether to keep thumbnails instead of files; replaces the choice of an
    *     existing pin
+   * @param isAwaited whether the caller still waits, once the earlier calls have ended
+   * @return false, having changed nothing, if it does not
    * @throws HometreeException with {@code LIMIT_EXCEEDED} and the size needed, if it cannot fit
    */
+  public synchronized boolean addPin(
+      String path, boolean thumbnailsOnly, BooleanSupplier isAwaited) {
+    if (!isAwaited.getAsBoolean()) {
+      return false;
+    }
+    addPin(path, thumbnailsOnly);
+    return true;
+  }
+
+  /** As {@link #addPin(String, boolean, BooleanSupplier)}, for a caller that waits. */
   public synchronized void addPin(String path, boolean thumbnailsOnly) {
     TreeView view = views.get();
     Entry entry = view.resolve(path);
@@ -116,7 +134,10 @@ public final class PinManager implements AutoCloseable {
     }
     pins.removeIf(pin -> isPinOf(pin, entry, view));
     pins.add(new Pin(entry.id(), path, thumbnailsOnly));
-    String excess = describeExcess(new PinPlan(view, content, pins));
+    String excess =
+        hasTooManyRemoteFiles(view, path, thumbnailsOnly)
+            ? FILE_COUNT_EXCESS
+            : describeExcess(new PinPlan(view, content, pins));
     if (excess != null) {
       throw new HometreeException(ErrorCode.LIMIT_EXCEEDED, "cannot pin " + path + ": " + excess);
     }
@@ -210,13 +231,27 @@ public final class PinManager implements AutoCloseable {
     worker.setPins(List.copyOf(pins));
   }
 
+  /** Counts in the order of the rows. A plan's order by name reads the index at random. */
+  private boolean hasTooManyRemoteFiles(TreeView view, String path, boolean thumbnailsOnly) {
+    RowAccess access = view.getRowAccess();
+    Map<Id, Volume> volumes = view.getSnapshot().getHousehold().volumes();
+    return access.exceedsFileCount(
+        path,
+        row -> {
+          Volume volume = volumes.get(access.findVolume(row));
+          return volume != null
+              && (volume.portable() || !volume.host().equals(replica.getDeviceId()))
+              && (!thumbnailsOnly || access.getState().classifyFile(row).isMedia());
+        },
+        PinPlan.MAX_FILE_COUNT);
+  }
+
   private @Nullable String describeExcess(PinPlan plan) {
     if (plan.getPins().size() > MAX_PIN_COUNT) {
       return "a device has at most " + MAX_PIN_COUNT + " pins; pin a directory or folder instead";
     }
     if (plan.isTruncated()) {
-      return "the pins would cover more than the %d files that this device's heap allows; pin less"
-          .formatted(PinPlan.MAX_FILE_COUNT);
+      return FILE_COUNT_EXCESS;
     }
     PinReport report = reporter.createReport(plan);
     long budgetBytes = content.getSettings().pinBudgetBytes();

@@ -11,6 +11,7 @@ import hometree.model.Id;
 import hometree.node.Node;
 import hometree.tree.Conflict;
 import hometree.tree.Page;
+import hometree.tree.TreeView;
 import java.io.IOException;
 import java.util.List;
 
@@ -27,15 +28,19 @@ public final class ConflictEndpoints implements Endpoints {
   @Override
   public List<Route> getRoutes() {
     return List.of(
-        Route.of("GET", "/v1/conflicts", this::sendConflicts).withParameters("limit", "cursor"),
+        Route.of("GET", "/v1/conflicts", this::sendConflicts)
+            .withParameters("limit", "cursor", "revision"),
         Route.of("POST", "/v1/conflicts/resolve", this::resolveConflict));
   }
 
   private void sendConflicts(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
+    TreeView view = IdentityEndpoints.openView(node.getTree(), exchange);
+    String revision = query.findString("revision");
     Page<Conflict> page =
-        IdentityEndpoints.openView(node.getTree(), exchange)
-            .listConflicts(TreeEndpoints.parseLimit(query), query.findString("cursor"));
+        revision == null
+            ? view.listConflicts(TreeEndpoints.parseLimit(query), query.findString("cursor"))
+            : view.findConflict(Id.parse(revision));
     exchange.sendJson(json -> EntryWriter.writePage(json, page, ConflictEndpoints::writeConflict));
   }
 

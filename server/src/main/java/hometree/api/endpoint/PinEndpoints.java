@@ -1,6 +1,7 @@
 package hometree.api.endpoint;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import hometree.content.Deadline;
 import hometree.content.pin.PinManager;
 import hometree.content.pin.PinReport;
 import hometree.content.pin.PinReport.MissingFiles;
@@ -10,12 +11,17 @@ import hometree.http.Exchange;
 import hometree.http.Json;
 import hometree.http.Route;
 import hometree.node.Node;
+import java.io.EOFException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Adds, removes and reports this device's pins. */
 public final class PinEndpoints implements Endpoints {
+  /** A client that has only shut down its output looks as if it had left. */
+  private static final Duration UNCHECKED_WAIT = Duration.ofSeconds(1);
+
   private final PinManager pins;
 
   public PinEndpoints(Node node) {
@@ -34,8 +40,13 @@ public final class PinEndpoints implements Endpoints {
   }
 
   private void addPin(Exchange exchange) throws IOException {
-    pins.addPin(
-        exchange.getQuery().requireString("path"), exchange.getQuery().getBoolean("thumbnails"));
+    Deadline immediate = Deadline.after(UNCHECKED_WAIT);
+    if (!pins.addPin(
+        exchange.getQuery().requireString("path"),
+        exchange.getQuery().getBoolean("thumbnails"),
+        () -> !immediate.hasPassed() || exchange.isClientConnected())) {
+      throw new EOFException("the client has closed its connection");
+    }
     sendReport(exchange);
   }
 
