@@ -3,11 +3,9 @@
 Trigger: the client reads the listing of 10,001 files at 20 KB/s, which is 25 entries a second, and never pauses for
 more than a second. The device closes the connection within the body. The control lists 10,000 files in the same way.
 
-Cause: Exchange.reserveListing sets the idle timeout of bulk requests, 20 s. The kernel reports a socket as writable
-only once a third of its buffer of up to 4 MB is free, so the device sees no progress for longer than that.
+Cause: Exchange.reserveListing set the idle timeout of bulk requests, 20 s. The kernel reports a socket as writable
+only once a third of its buffer of up to 4 MB is free, so the device saw no progress for longer than that.
 """
-
-# Expected failure: the listing ended after
 
 import contextlib
 import http.client

@@ -76,6 +76,11 @@ public final class BytePool {
       this.permitCount = new AtomicInteger(permitCount);
     }
 
+    /** Returns whether another reservation is waiting for bytes of this pool. */
+    public boolean isContended() {
+      return permits.hasQueuedThreads();
+    }
+
     @Override
     public void close() {
       permits.release(permitCount.getAndSet(0));

@@ -48,9 +48,6 @@ public final class Exchange implements AutoCloseable {
   /** Covers a batch of entries, the rows that follow it, and the text that is being sent. */
   private static final int HEAP_BYTES_PER_LISTING = 512 << 10;
 
-  /** A client that stalls must release its bulk reservation before the others' wait ends. */
-  private static final Duration BULK_IDLE_TIMEOUT = Duration.ofSeconds(20);
-
   private final Request request;
   private final Response response;
   private final String path;
@@ -58,6 +55,7 @@ public final class Exchange implements AutoCloseable {
   private final Grant grant;
   private final Supplier<String> sessionSupplier;
   private final List<Reservation> reservations = new ArrayList<>();
+  private final List<BulkIdleTimeout> bulkTimeouts = new ArrayList<>();
   private final Path spoolDirectory;
   private @Nullable BodySpool spool;
 
@@ -300,6 +298,7 @@ public final class Exchange implements AutoCloseable {
   /** Releases the reserved heap and the stored request body. */
   @Override
   public void close() throws IOException {
+    bulkTimeouts.reversed().forEach(BulkIdleTimeout::close);
     reservations.forEach(Reservation::close);
     if (spool != null) {
       spool.close();
@@ -328,18 +327,24 @@ public final class Exchange implements AutoCloseable {
 
   private void holdBulkReservations(List<Reservation> bulkReservations) {
     reservations.addAll(bulkReservations);
-    setIdleTimeout(BULK_IDLE_TIMEOUT);
+    AbstractEndPoint socket = getSocket();
+    socket.notIdle(); // The wait for the reservations is not the client's idle time.
+    bulkTimeouts.add(
+        BulkIdleTimeout.start(socket, bulkReservations, request.getComponents().getScheduler()));
   }
 
   /** Replaces the listener's idle timeout by {@code timeout} until the response ends. */
   void setIdleTimeout(Duration timeout) {
     ConnectionMetaData connection = request.getConnectionMetaData();
-    AbstractEndPoint endPoint = (AbstractEndPoint) connection.getConnection().getEndPoint();
-    AbstractEndPoint socket =
-        endPoint instanceof EndPoint.Wrapper tls ? (AbstractEndPoint) tls.unwrap() : endPoint;
+    AbstractEndPoint socket = getSocket();
     socket.notIdle(); // The handler's own waits are not the client's idle time.
     socket.setIdleTimeout(timeout.toMillis());
     Request.addCompletionListener(
         request, _ -> socket.setIdleTimeout(connection.getConnector().getIdleTimeout()));
+  }
+
+  private AbstractEndPoint getSocket() {
+    EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+    return (AbstractEndPoint) (endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint);
   }
 }
