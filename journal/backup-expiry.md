@@ -14,7 +14,16 @@ It was a counter that the planner incremented, over a fixed day, divided by the 
 
 A window counts only the files that existed in its first hour, in both numerator and divisor. A loss counts at the owner's time and at the host's.
 Hours make the day 24 to 25 hours long. The first version counted a file and its replacement under another name twice if both were of one hour; such a file now counts only as lost.
-Files that were added in the same hour as the overwritten ones, and after the backup began, still share their divisor.
+Files that were added in the same hour as the overwritten ones, and after the backup began, shared their divisor.
+
+| Option for those files (only the last was built) | Verdict |
+|---|---|
+| A window for each second in which a file was created | A camera that writes a file a second needs 2.6 million entries in 30 days, and every run of the job reads them all |
+| Windows that start only at a loss | Ransom notes that are written just before the overwrite dilute it |
+| An exact pass over the histories whenever an hour is in doubt | One pass for each edit on the day of a large import |
+| Seconds in only those hours whose losses would be unusual without that hour's new files | Chosen. Each such hour costs one pass over the index per opening, and at most 3,600 entries |
+
+The price is a needless suspension if, say, 3 of the first 5 files of a backup that began empty are edited on that day, although more arrived a second later. It only keeps versions until `backup accept`.
 
 A purely derived suspension could end by itself, when a volume with old files joins the source. So it is stored, with its divisor, and only equal bytes or a person end it.
 

@@ -260,7 +260,7 @@ interface Backup {
 interface LostFiles {
   total_count: number;
   byte_count: number;
-  entries: (Entry & { has_older_version: boolean })[];
+  entries: (Entry & { has_older_version: boolean; detached_backups: string[] })[];
 }
 
 interface Pin {

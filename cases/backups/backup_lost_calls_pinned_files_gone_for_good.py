@@ -7,7 +7,6 @@ the last bytes, so a user who believes the message releases it.
 Cause (confirmed by reading): LostFiles.isHeld considers only copies and backups, and BackupCommand.listLostFiles and
 the page's createLostSection call the rest gone for good. --control adds no pin, so the files are really gone.
 """
-# Expected failure: expected no claim that readable files are gone
 
 from network_support import IS_CONTROL, run_case
 from user_support import SOURCE, join_lines, start_laptop_and_nas
@@ -33,7 +32,7 @@ def find_violation(fixture):
         return f"get: expected {0 if IS_CONTROL else 5} files, got {len(rescued_names)}"
     # A listed file may carry a remark, such as that this device still holds its bytes.
     unqualified_names = [name for name in rescued_names if f"{SOURCE}/{name}" in report.stdout.splitlines()]
-    if unqualified_names and "gone for good" in output.lower() and "pin" not in output.lower().split():
+    if unqualified_names or "gone for good" in output.lower():
         return (
             f"backup lost: expected no claim that readable files are gone, got {join_lines(report.stderr)!r},"
             f" and get then copied {len(unqualified_names)} of them"

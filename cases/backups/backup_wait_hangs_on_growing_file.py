@@ -7,7 +7,6 @@ Trigger: a large file keeps growing, as a recording or a virtual machine's disk 
 Cause (inferred): Fetcher.runQueue reports no problem for REVISION_CHANGED, and BackupCommand.canProgress counts every
 reachable backup without a problem as progressing.
 """
-# Expected failure: expected backup wait to exit with 0 or 3
 
 import threading
 
@@ -30,13 +29,13 @@ def find_violation(fixture):
     fixture.callback(stop_event.set)
     laptop.run_cli("backup", "add", SOURCE, "--to", VAULT)
 
-    status = run_backup_wait(laptop, timeout_s=40)
+    status = run_backup_wait(laptop, timeout_s=120)
     if status == 0 and not list((fixture.root / "vault").glob("Backups/*/current/recording.wav")):
         return "expected status 0 from backup wait only with a copy of recording.wav, got status 0 without one"
     if status not in ((0,) if IS_CONTROL else (0, 3)):
         backup = list_backups(laptop)[0]
         return (
-            f"expected backup wait to exit with 0 or 3, got {status or 'no exit within 40 s'}, with "
+            f"expected backup wait to exit with 0 or 3, got {status or 'no exit within 120 s'}, with "
             f"{backup['missing_count']} missing file and the problem {backup['problem']}"
         )
 

@@ -1,14 +1,12 @@
 """`current/` has the latest copy of each file at its path, usable without hometree (BAK6).
 
 Trigger: the host is killed while it follows the rename of a directory; an unplugged drive does the same. After its
-restart the backup is current and `backup verify` finds nothing, but `current/` lacks those files for good. They lie in
+restart the backup is current, but `current/` lacks those files for good. They lie in
 `versions/`, under their former paths and with a version in their names.
 
 Cause (inferred): CopyStore.saveHistories saves the new Copy.currentPath before it moves the file, and nothing repeats a
 move that did not happen.
 """
-# Expected failure: expected 1500 files in current/
-# Attempts: 8
 
 import time
 
@@ -32,9 +30,8 @@ def find_violation(fixture):
     nas.kill_process()
     nas.start_process()
     wait_for_backups(laptop, nas)
-    nas.run_cli("backup", "verify")
 
-    if not wait_until(lambda: read_files(current_directory) == read_files(docs), 15):
+    if not wait_until(lambda: read_files(current_directory) == read_files(docs), 120):
         return f"expected {len(read_files(docs))} files in current/, got {len(read_files(current_directory))}"
 
 

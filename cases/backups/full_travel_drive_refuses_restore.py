@@ -8,7 +8,6 @@ drive does the same.
 Cause (inferred): a portable volume that cannot be written is `waiting`. ManagedVolumes.findDirectory returns nothing
 for it, so BackupWorker closes the catalog, also for reading.
 """
-# Expected failure: expected ['letter.txt', 'taxes/return.txt'] from the attached drive
 
 from backups_support import SOURCE, add_vault, fill_disk, restore_path, wait_for_backups, write_files
 from household import wait_for_convergence, wait_until
@@ -33,7 +32,7 @@ def find_violation(fixture):
     volume_options = ["--name", "travel", "--managed", "--portable", "--no-wait"]
     addition = desktop.run_cli("volume", "add", drive.mount_point / "travel", *volume_options, check=False)
 
-    wait_until(lambda: desktop.send_request("GET", "content", path=f"{SOURCE}/letter.txt")[0] == 200, 20)
+    wait_until(lambda: desktop.send_request("GET", "content", path=f"{SOURCE}/letter.txt")[0] == 200)
     restore = restore_path(fixture, desktop, SOURCE)
     if restore.files != FILES:
         return f"expected {sorted(FILES)} from the attached drive, got {restore} {addition.stderr.strip()}"

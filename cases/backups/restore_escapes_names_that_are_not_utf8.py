@@ -6,7 +6,6 @@ Trigger: a file and its directory have Latin-1 names, as on old disks and in unp
 Cause (inferred): SourceFiles.locateRow stores Names.decodeName, the form for display, in the catalog, which cannot be
 told from a name that contains "%E9".
 """
-# Expected failure: expected b'M\xfcller/caf\xe9.txt'
 
 import os
 
@@ -16,13 +15,13 @@ from network_support import IS_CONTROL, run_case
 
 def find_violation(fixture):
     path = os.fsdecode("M\u00fcller/caf\u00e9.txt".encode("utf-8" if IS_CONTROL else "latin-1"))
-    laptop, nas, _ = start_laptop_and_nas(fixture, {path: "text"})
+    files = {path: "text", "100%E9.txt": "a name that spells an escape"}
+    laptop, nas, _ = start_laptop_and_nas(fixture, files)
     laptop.run_cli("backup", "add", SOURCE, "--to", VAULT)
     wait_for_backups(laptop, nas)
 
     restore = restore_path(fixture, laptop, SOURCE)
-    is_reported = restore.status == 3 and list(restore.files.values()) == ["text"]
-    if restore.files != {path: "text"} and not is_reported:
+    if (restore.status, restore.files) != (0, files):
         return f"expected {os.fsencode(path)}, got {list(map(os.fsencode, restore.files))} and status {restore.status}"
 
 

@@ -6,8 +6,6 @@ file managers make them. The restore fails for some of these files with "already
 Cause (inferred): BackupRestore.restorePage serialises only equal paths, so two threads choose the same free name in
 writeFile, and the later OutputFile.publishFile is refused.
 """
-# Expected failure: expected 6 files and status 0
-# Attempts: 8
 
 from backups_support import VAULT, restore_path, start_laptop_and_nas, wait_for_backups
 from network_support import IS_CONTROL, run_case
@@ -24,6 +22,8 @@ def find_violation(fixture):
     wait_for_backups(laptop, nas)
 
     restore = restore_path(fixture, laptop, "/Photos")
+    if any(restore.files.get(path[len("uploads/"):]) != files[path] for path in paths if path.startswith("uploads")):
+        return "expected each numbered file under its own name"
     if (restore.status, sorted(restore.files.values())) != (0, sorted(files.values())):
         return (
             f"expected {len(files)} files and status 0, got {len(restore.files)} and status {restore.status}: "

@@ -120,7 +120,8 @@ final class BackupHost implements BackupSource, AutoCloseable {
         continue;
       }
       Id storedFile = match != null ? match.version().history().file() : key.file();
-      Runnable onDamage = () -> backup.scrubber.reportSuspect(storedFile);
+      Id storedVersion = match != null ? match.version().copy().version() : key.version();
+      Runnable onDamage = () -> backup.scrubber.reportFailedRead(storedFile, storedVersion);
       try {
         int permissions =
             RecordedPermissions.findPermissions(
@@ -141,12 +142,17 @@ final class BackupHost implements BackupSource, AutoCloseable {
   }
 
   @Override
+  public boolean isMetered() {
+    return context.isMetered().getAsBoolean();
+  }
+
+  @Override
   public byte[] answerQuery(byte[] encodedQuery, DeviceId reader) {
     return switch (RestoreQuery.decode(encodedQuery)) {
       case RestoreQuery.Prepare query -> prepareRestore(query, reader).encode();
       case RestoreQuery.ListEntries query ->
           openReader(requireWorker(query.backupId()), query.millis(), reader)
-              .readPage(query.path(), query.position())
+              .readPage(query.path(), query.exactNames(), query.position())
               .encode();
       case RestoreQuery.FindCopies query ->
           new RestoreQuery.Result(findCopies(query, reader), Id.NONE, "").encode();
@@ -205,7 +211,7 @@ final class BackupHost implements BackupSource, AutoCloseable {
     PlanPreview preview =
         isCurrent || backup == null
             ? null
-            : new PlanPreview(context, backup, requireCatalog(worker));
+            : new PlanPreview(context, backup, requireOpen(worker).store.catalog);
     preparationsById.put(worker.id, new Preparation(preview, Deadline.after(PREPARATION_LIFETIME)));
   }
 
@@ -215,18 +221,19 @@ final class BackupHost implements BackupSource, AutoCloseable {
       updateCatalog(worker);
       return openReader(worker, millis, reader);
     }
-    return createReader(worker, requireCatalog(worker), preparation.preview(), millis, reader);
+    return createReader(worker, requireOpen(worker), preparation.preview(), millis, reader);
   }
 
   private CatalogReader createReader(
       BackupWorker worker,
-      Catalog catalog,
+      OpenBackup backup,
       @Nullable PlanPreview preview,
       long millis,
       DeviceId reader) {
     return new CatalogReader(
-        catalog,
-        new Predecessors(context, catalog.index, worker.id),
+        backup.store.catalog,
+        backup.scrubber::markFailedReads,
+        new Predecessors(context, backup.store.catalog.index, worker.id),
         preview,
         new SpanVisibility(context, worker.id, reader),
         millis,
@@ -239,8 +246,7 @@ final class BackupHost implements BackupSource, AutoCloseable {
     for (BackupWorker worker : workersById.values()) {
       OpenBackup backup = worker.volume.equals(query.volume()) ? worker.awaitOpen(deadline) : null;
       if (backup != null) {
-        CatalogReader catalog =
-            createReader(worker, backup.store.catalog, null, query.millis(), reader);
+        CatalogReader catalog = createReader(worker, backup, null, query.millis(), reader);
         files = files.stream().map(catalog::findCopy).toList();
       }
     }
@@ -255,9 +261,9 @@ final class BackupHost implements BackupSource, AutoCloseable {
     return getWorker(backup);
   }
 
-  private static Catalog requireCatalog(BackupWorker worker) {
+  private static OpenBackup requireOpen(BackupWorker worker) {
     OpenBackup open = worker.awaitOpen(Deadline.after(Duration.ZERO));
-    return (open != null ? open : worker.runCommand(backup -> backup)).store.catalog;
+    return open != null ? open : worker.runCommand(backup -> backup);
   }
 
   private static boolean isVisible(FileHistory history, Id version, SpanVisibility visibility) {

@@ -9,6 +9,7 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.runtime.Job;
 import hometree.runtime.Pacer;
+import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
 import java.time.Duration;
 import java.util.Objects;
@@ -28,6 +29,9 @@ final class BackupWorker implements AutoCloseable {
 
   /** A volume is attached within this time after a start. */
   private static final Duration START_TIME = Duration.ofSeconds(10);
+
+  private static final String UNMANAGED_DISK_PROBLEM =
+      "its volume's disk is not marked as managed, so no copy counts; on its host, empty that directory and run `hometree volume accept`, or remove the volume and add the former disk";
 
   final String id;
   final Id volume;
@@ -140,11 +144,15 @@ final class BackupWorker implements AutoCloseable {
   private void advanceBackup() {
     commands.runQueuedCommands();
     Backup backup = Backup.find(context.replica().getSnapshot(), id);
-    if (backup == null
-        || !context.isReady().getAsBoolean()
-        || context.directories().apply(backup.volume()) == null) {
+    ManagedDirectory directory = context.directories().apply(volume);
+    if (backup == null || !context.isReady().getAsBoolean() || directory == null) {
       closeBackup();
       job.signalAfter(Duration.ofSeconds(1)); // Plugging in a drive need not write a record.
+      return;
+    }
+    if (directory.lacksFlag()) {
+      withdrawCopies(backup);
+      job.signalAfter(Scheduler.POLL_INTERVAL);
       return;
     }
     try {
@@ -158,6 +166,19 @@ final class BackupWorker implements AutoCloseable {
     } catch (RuntimeException e) {
       markStale();
       throw e;
+    }
+  }
+
+  /**
+   * A person has accepted a disk on which no copy can be read. The next catalog publishes its own.
+   */
+  private void withdrawCopies(Backup backup) {
+    closeBackup();
+    HostReport report = HostReport.read(context.replica().getSnapshot(), backup);
+    if (!report.problem().equals(UNMANAGED_DISK_PROBLEM)) {
+      CopyPublisher.withdrawCopies(context.replica(), backup, _ -> true);
+      new HostReport(report.keepDays(), 0, 0, 0, 0, UNMANAGED_DISK_PROBLEM)
+          .publishIfChanged(context.replica(), backup);
     }
   }
 

@@ -92,7 +92,15 @@ final class Catalog {
    * Durably saves {@code histories}, one per file, and the settings. One without spans is removed.
    */
   void saveHistories(List<FileHistory> histories) {
+    saveHistories(histories, () -> {});
+  }
+
+  /**
+   * Until {@code onSaved} has returned, {@link #listLastSavedFiles} has these {@code histories}.
+   */
+  void saveHistories(List<FileHistory> histories, Runnable onSaved) {
     appendSegment(histories);
+    onSaved.run();
     if (!hasCompactionFailed
         && segmentNames.size()
             > MIN_COMPACTED_SEGMENTS + state.historyCount / HISTORIES_PER_ALLOWED_SEGMENT) {
@@ -118,6 +126,20 @@ final class Catalog {
       return !isEmpty() && directory.readAttributes(resolveSegment(segmentNames.getLast())) == null;
     } catch (HometreeException e) {
       return false; // An absent or failing disk may still have the copies.
+    }
+  }
+
+  /** Returns the files of the last segment, or none if it is unreadable. */
+  List<Id> listLastSavedFiles() {
+    try {
+      return isEmpty()
+          ? List.of()
+          : decodeSegment(readSegment(segmentNames.getLast()), new CatalogState()).stream()
+              .map(FileHistory::file)
+              .toList();
+    } catch (HometreeException e) {
+      LOG.debug("cannot read the last segment of {}", path, e);
+      return List.of();
     }
   }
 
@@ -185,13 +207,8 @@ final class Catalog {
     String previousName = segmentNames.lower(name);
     isDamaged |= previousName != null && parseNumber(name) > parseNumber(previousName) + 1;
     ByteReader reader;
-    try (InputStream input = Channels.newInputStream(directory.openFile(resolveSegment(name)))) {
-      reader = ByteReader.ofChecksummed(input.readAllBytes());
-    } catch (IOException e) {
-      throw new HometreeException(
-          ErrorCode.STORAGE_FAILURE,
-          "cannot read %s: %s".formatted(resolveSegment(name), e.getMessage()),
-          e);
+    try {
+      reader = readSegment(name);
     } catch (MalformedDataException e) {
       LOG.warn(
           "{} is damaged; its copies stay on the disk, but are not listed", resolveSegment(name));
@@ -199,18 +216,34 @@ final class Catalog {
       state.recordDamage(System.currentTimeMillis());
       return;
     }
+    List<FileHistory> histories = decodeSegment(reader, state);
+    if (isDamaged) {
+      state.recordDamage(System.currentTimeMillis());
+    }
+    index.applySegment(name, histories, state);
+  }
+
+  private ByteReader readSegment(String name) {
+    try (InputStream input = Channels.newInputStream(directory.openFile(resolveSegment(name)))) {
+      return ByteReader.ofChecksummed(input.readAllBytes());
+    } catch (IOException e) {
+      throw new HometreeException(
+          ErrorCode.STORAGE_FAILURE,
+          "cannot read %s: %s".formatted(resolveSegment(name), e.getMessage()),
+          e);
+    }
+  }
+
+  private List<FileHistory> decodeSegment(ByteReader reader, CatalogState outputState) {
     if (reader.readVarint() > FORMAT_VERSION) {
       throw new HometreeException(
           ErrorCode.UNSUPPORTED_VERSION,
           "a newer hometree wrote " + path + "; upgrade this device");
     }
-    state.decodeSettings(reader);
+    outputState.decodeSettings(reader);
     List<FileHistory> histories = reader.readList(FileHistory::decode);
-    state.decodeCoverage(reader);
-    if (isDamaged) {
-      state.recordDamage(System.currentTimeMillis());
-    }
-    index.applySegment(name, histories, state);
+    outputState.decodeCoverage(reader);
+    return histories;
   }
 
   private VolumePath resolveSegment(String name) {

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CatalogReader(
     Catalog catalog,
+    UnaryOperator<FileHistory> markFailedReads,
     Predecessors predecessors,
     @Nullable PlanPreview preview,
     BiPredicate<FileHistory, Span> isVisible,
@@ -48,7 +51,7 @@ record CatalogReader(
   }
 
   /** Returns the entries at or below {@code path} of the files after {@code position}. */
-  RestoreQuery.Result readPage(String path, Id position) {
+  RestoreQuery.Result readPage(String path, List<String> exactNames, Id position) {
     List<String> prefix = TreePaths.splitPath(path).stream().map(Names::foldText).toList();
     List<RestoredFile> files = new ArrayList<>();
     String warning = "";
@@ -61,7 +64,9 @@ record CatalogReader(
           String rest = removePrefix(span.path(), prefix, history.isDirectory());
           if (history.isGap()) {
             warning = GAP_WARNING;
-          } else if (rest != null && isVisible.test(history, span)) {
+          } else if (rest != null
+              && hasExactNames(span.path(), exactNames)
+              && isVisible.test(history, span)) {
             files.add(
                 RestoredFile.createWithoutCopy(
                         rest,
@@ -69,7 +74,9 @@ record CatalogReader(
                         history.isDirectory(),
                         span.version(),
                         span.isUncertain() || hasFutureChange(span))
-                    .withCopy(span.version(), predecessors.findBestCopy(history, span)));
+                    .withCopy(
+                        span.version(),
+                        predecessors.findBestCopy(markFailedReads.apply(history), span)));
           }
         }
         if (files.size() >= RestoreQuery.MAX_PAGE_FILES
@@ -93,7 +100,7 @@ record CatalogReader(
               : span.version().equals(file.expectedVersion());
       if (history != null
           && (isOfThatTime || span.fromMillis() <= millis)
-          && history.hasIntactCopy(span.version())
+          && markFailedReads.apply(history).hasIntactCopy(span.version())
           && isVisible.test(history, span)) {
         RestoredFile candidate =
             file.withCopy(
@@ -130,6 +137,13 @@ record CatalogReader(
   /** Returns whether a change that has happened is dated later than now, and than the query. */
   private boolean isFuture(long changeMillis) {
     return changeMillis > nowMillis + MAX_SKEW_MILLIS && millis <= nowMillis + MAX_SKEW_MILLIS;
+  }
+
+  private static boolean hasExactNames(String spanPath, List<String> exactNames) {
+    String[] names = spanPath.split("/", -1);
+    return IntStream.range(0, exactNames.size())
+        .allMatch(
+            index -> exactNames.get(index).isEmpty() || exactNames.get(index).equals(names[index]));
   }
 
   /** Returns the part of {@code spanPath} below {@code prefix}; the name if it is that file. */

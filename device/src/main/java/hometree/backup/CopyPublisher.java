@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the household which content version of each file a backup holds. */
@@ -71,6 +72,11 @@ final class CopyPublisher {
   /** Publishes each history of {@code catalog}, and withdraws the copies of all other files. */
   static void publishCatalog(Replica replica, Backup backup, Catalog catalog) {
     catalog.index.forEachPage(page -> publishCopies(replica, backup, page));
+    withdrawCopies(replica, backup, file -> catalog.index.findHistory(file) == null);
+  }
+
+  /** Withdraws the published copies of the files that {@code isAbsent} accepts. */
+  static void withdrawCopies(Replica replica, Backup backup, Predicate<Id> isAbsent) {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     RecordTable table = snapshot.getTable();
     String field = backup.getCopyField();
@@ -80,7 +86,7 @@ final class CopyPublisher {
           && table.getType(row) == RecordType.PROPERTY
           && table.getField(table.getRecord(row)).equals(field)) {
         Id file = table.readWinner(row).key().subject();
-        if (catalog.index.findHistory(file) == null) {
+        if (isAbsent.test(file)) {
           absent.add(FileHistory.createEmpty(file, false));
         }
       }

@@ -4,11 +4,17 @@ import hometree.content.ChunkReader;
 import hometree.content.cache.ChunkRun;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Sha256;
+import hometree.tree.copies.Fingerprint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a {@link Copy}, and returns no byte of a block before it has verified that block. */
 final class CopyReader implements ChunkReader {
@@ -57,6 +63,24 @@ final class CopyReader implements ChunkReader {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** Returns null if a sample is unreadable. A damaged one only makes it match no other file. */
+  @Nullable Fingerprint computeFingerprint() {
+    byte[] sha256 = HexFormat.of().parseHex(copy.sha256());
+    if (copy.size() <= Fingerprint.MAX_UNSAMPLED_BYTES) {
+      return Fingerprint.ofWholeFile(sha256);
+    }
+    MessageDigest digest = Sha256.createDigest();
+    try {
+      for (int index = 0; index < Fingerprint.SAMPLE_COUNT; index++) {
+        channel.position(Fingerprint.getSampleStart(copy.size(), index));
+        digest.update(Channels.newInputStream(channel).readNBytes(Fingerprint.SAMPLE_BYTES));
+      }
+    } catch (IOException e) {
+      return null;
+    }
+    return Fingerprint.ofSamples(digest.digest()).withDigest(sha256);
   }
 
   @Override

@@ -57,6 +57,7 @@ final class CopyStore {
       catalog.index.forEachPage(
           page -> catalog.saveHistories(page.stream().map(CopyStore::markDamaged).toList()));
     }
+    repeatPromotions(catalog.listLastSavedFiles());
   }
 
   ManagedDirectory getDirectory() {
@@ -112,11 +113,38 @@ final class CopyStore {
     update.addArrivals(arrivals, onRefusal);
     List<FileChange> promotions = update.claimCurrentPaths();
     List<FileHistory> saved = List.copyOf(update.histories.values());
-    catalog.saveHistories(saved);
-    var _ =
-        directory.applyChanges(promotions); // After a failure the copy is read at its version path.
+    // After a failure the copy is read at its version path.
+    catalog.saveHistories(
+        saved,
+        () -> {
+          var _ = directory.applyChanges(promotions);
+        });
     update.deleteEmptyDirectories();
     return saved;
+  }
+
+  /** Returns whether a crash or a failure has kept {@code copy} from moving to its current path. */
+  boolean isUnpromoted(Copy copy) {
+    try {
+      return !copy.currentPath().isEmpty()
+          && directory.readAttributes(layout.getVersionPath(copy)) != null;
+    } catch (HometreeException e) {
+      return false; // A scrub reports an unreadable copy.
+    }
+  }
+
+  /** Moves the copies of {@code files} that {@link #isUnpromoted} accepts. */
+  void repeatPromotions(Collection<Id> files) {
+    Update update = new Update();
+    var _ =
+        directory.applyChanges(
+            files.stream()
+                .<FileHistory>flatMap(file -> Stream.ofNullable(catalog.index.findHistory(file)))
+                .flatMap(history -> history.copies().stream())
+                .filter(this::isUnpromoted)
+                .map(update::createPromotion)
+                .toList());
+    update.deleteEmptyDirectories();
   }
 
   /** Moves the copies whose paths were taken, as in a swap of two names, if those are free now. */
@@ -292,17 +320,18 @@ final class CopyStore {
         if (tryClaimPath(path)) {
           Copy moved = best.withCurrentPath(path);
           putCopy(history.file(), moved);
-          moves.add(
-              new FileChange.Move(
-                  layout.getVersionPath(moved),
-                  layout.getCurrentPath(moved),
-                  layout.getUnlistedPath(moved)));
-          vacatedPaths.add(layout.getVersionPath(moved));
+          moves.add(createPromotion(moved));
         } else if (displacedFiles.size() < MAX_DISPLACED_COUNT) {
           displacedFiles.add(history.file());
         }
       }
       return moves;
+    }
+
+    FileChange createPromotion(Copy copy) {
+      vacatedPaths.add(layout.getVersionPath(copy));
+      return new FileChange.Move(
+          layout.getVersionPath(copy), layout.getCurrentPath(copy), layout.getUnlistedPath(copy));
     }
 
     void deleteEmptyDirectories() {

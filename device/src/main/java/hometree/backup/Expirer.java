@@ -184,17 +184,24 @@ final class Expirer {
   }
 
   private LossCounts getLosses() {
-    if (catalog.state.losses == null) {
-      catalog.state.losses = countLosses(catalog.index::listAfter);
-    }
-    return catalog.state.losses;
+    LossCounts known = catalog.state.losses;
+    LossCounts losses =
+        known == null
+            ? countLosses(catalog.index::listAfter)
+            : known.splitDilutedHours(split -> addHistories(catalog.index::listAfter, split));
+    catalog.state.losses = losses;
+    return losses;
   }
 
   private LossCounts countLosses(Function<Id, List<FileHistory>> listAfter) {
     LossCounts losses =
         new LossCounts(getRetention().getSettledMillis(), catalog.state.completeSinceMillis);
+    addHistories(listAfter, losses);
+    return losses.splitDilutedHours(split -> addHistories(listAfter, split));
+  }
+
+  private static void addHistories(Function<Id, List<FileHistory>> listAfter, LossCounts losses) {
     forEachHistory(listAfter, history -> losses.countHistory(history, 1));
-    return losses;
   }
 
   private Retention getRetention() {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,12 @@ final class Fetcher implements AutoCloseable {
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
 
+  /** One file then asks a metered owner whether it still is. */
+  private static final Duration METERED_PROBE_INTERVAL = Duration.ofSeconds(3);
+
+  /** A file that was saved once during its download may just need another. */
+  private static final int MAX_UNREPORTED_RESTARTS = 1;
+
   private static final class VolumeQueue {
     final IdSet pending = new IdSet();
     final IdSet failed = new IdSet();
@@ -67,6 +74,20 @@ final class Fetcher implements AutoCloseable {
     long retryNanos;
     long newVersionCount;
     String problem = "";
+
+    /** The files whose downloads have ended because they changed, with the number of times. */
+    final Map<Id, Integer> restartCounts = new HashMap<>();
+
+    /** The files that wait for an hour, or that change faster than they are read. */
+    final Map<Id, String> delayReasons = new HashMap<>();
+
+    /** Whether the files would cross this device's link, if it is metered. */
+    boolean isRemote;
+
+    /** Null unless the owner has refused because its link is metered. */
+    @Nullable String ownerHoldReason;
+
+    long probeNanos;
   }
 
   private final BackupContext context;
@@ -115,13 +136,48 @@ final class Fetcher implements AutoCloseable {
     return !queues.isEmpty() || !activeFiles.isEmpty();
   }
 
-  /** Returns why a file of a reachable volume has failed, or the empty string. */
+  /** Returns why a file of a reachable volume has failed or is held, or the empty string. */
   synchronized String getProblem() {
     return queues.values().stream()
-        .map(queue -> queue.problem)
+        .map(queue ->
+            isHeld(queue)
+                ? MeteredLink.HOLD_REASON
+                : Objects.requireNonNullElse(queue.ownerHoldReason, queue.problem))
         .filter(text -> !text.isEmpty())
         .findFirst()
-        .orElse("");
+        .orElseGet(this::describeDelay);
+  }
+
+  /** Returns why a file is delayed, unless others are still being copied. */
+  private String describeDelay() {
+    Map<Id, String> reasons = new TreeMap<>();
+    for (VolumeQueue queue : queues.values()) {
+      queue.restartCounts.keySet().removeIf(file -> !needsCopy(file));
+      queue.delayReasons.keySet().removeIf(file -> !needsCopy(file));
+      if (queue.pending.getCount()
+          > queue.delayReasons.keySet().stream().filter(queue.pending::containsId).count()) {
+        return "";
+      }
+      reasons.putAll(queue.delayReasons);
+    }
+    return reasons.keySet().containsAll(activeFiles)
+        ? reasons.values().stream().findFirst().orElse("")
+        : "";
+  }
+
+  private boolean needsCopy(Id file) {
+    FileHistory history = store.catalog.index.findHistory(file);
+    return history != null && history.needsCopy();
+  }
+
+  private synchronized boolean isHeld(VolumeQueue queue) {
+    return queue.isRemote && context.isMetered().getAsBoolean();
+  }
+
+  private boolean canTakeFile(VolumeQueue queue) {
+    return !isHeld(queue)
+        && (queue.ownerHoldReason == null
+            || context.scheduler().getMonotonicNanos() - queue.probeNanos >= 0);
   }
 
   /** Starts the threads that are missing, and retries the files whose delay has passed. */
@@ -154,16 +210,11 @@ final class Fetcher implements AutoCloseable {
         queue.isOnline = isOnline;
         if (!isOnline) {
           queue.problem = "";
+          queue.ownerHoldReason = null;
         }
-        boolean isHeld =
-            context.isMetered().getAsBoolean()
-                && volume != null
-                && !volume.host().equals(context.replica().getDeviceId());
-        if (isHeld || queue.problem.equals(MeteredLink.HOLD_REASON)) {
-          queue.problem = isHeld ? MeteredLink.HOLD_REASON : "";
-        }
-        for (long count =
-                isHeld ? 0 : Math.min(isOnline ? THREADS_PER_VOLUME : 1, queue.pending.getCount());
+        queue.isRemote = volume != null && !volume.host().equals(context.replica().getDeviceId());
+        int maxCount = isOnline && queue.ownerHoldReason == null ? THREADS_PER_VOLUME : 1;
+        for (long count = canTakeFile(queue) ? Math.min(maxCount, queue.pending.getCount()) : 0;
             queue.threadCount < count; ) {
           queue.threadCount++;
           context.scheduler().getExecutor(WorkClass.BLOCKING).execute(() -> runQueue(queue));
@@ -223,7 +274,18 @@ final class Fetcher implements AutoCloseable {
             download = obtainCopy(history, queue);
           }
         } catch (HometreeException e) {
-          problem = isOutdated(e) ? "" : describeFile(file) + ": " + e.getMessage();
+          problem =
+              isOutdated(e) || isMeteredHold(e) ? "" : describeFile(file) + ": " + e.getMessage();
+          if (isMeteredHold(e)) {
+            holdFile(queue, file);
+          } else {
+            clearOwnerHold(queue);
+          }
+          if (e.getCode() == ErrorCode.REVISION_CHANGED
+              && countRestart(queue, file) > MAX_UNREPORTED_RESTARTS) {
+            recordDelay(
+                queue, file, "it changes while it is read; close the program that writes it");
+          }
         } finally {
           recordOutcome(queue, file, download, problem);
         }
@@ -238,7 +300,10 @@ final class Fetcher implements AutoCloseable {
   }
 
   private synchronized @Nullable Id takeFile(VolumeQueue queue) {
-    while (!isClosed && downloads.size() < MAX_WAITING_DOWNLOADS && !queue.pending.isEmpty()) {
+    while (!isClosed
+        && canTakeFile(queue)
+        && downloads.size() < MAX_WAITING_DOWNLOADS
+        && !queue.pending.isEmpty()) {
       Id file = queue.pending.takeFirst();
       if (activeFiles.add(file)) {
         return file;
@@ -253,6 +318,8 @@ final class Fetcher implements AutoCloseable {
       VolumeQueue queue, Id file, @Nullable Download download, @Nullable String problem) {
     if (download != null && !isClosed) {
       downloads.add(download);
+      queue.restartCounts.remove(file);
+      queue.delayReasons.remove(file);
       if (queue.failed.isEmpty()) {
         queue.problem = "";
       }
@@ -268,6 +335,40 @@ final class Fetcher implements AutoCloseable {
     } else if (problem != null) {
       recordFailure(queue, file, problem);
     }
+  }
+
+  /** Keeps {@code file} pending, and notes which end of its transfer is metered. */
+  private void holdFile(VolumeQueue queue, Id file) {
+    Entry entry = context.tree().getBackgroundView().findById(file);
+    synchronized (this) {
+      repeatedFiles.add(file);
+      if (!isHeld(queue) && entry != null) {
+        queue.ownerHoldReason =
+            "on device \"%s\", %s".formatted(entry.device(), MeteredLink.HOLD_REASON);
+        queue.probeNanos =
+            context.scheduler().getMonotonicNanos() + METERED_PROBE_INTERVAL.toNanos();
+      }
+    }
+  }
+
+  private synchronized void clearOwnerHold(VolumeQueue queue) {
+    queue.ownerHoldReason = null;
+  }
+
+  private synchronized int countRestart(VolumeQueue queue, Id file) {
+    return queue.restartCounts.merge(file, 1, Integer::sum);
+  }
+
+  private void recordDelay(VolumeQueue queue, Id file, String cause) {
+    String reason = describeFile(file) + " now: " + cause;
+    synchronized (this) {
+      queue.delayReasons.put(file, reason);
+    }
+  }
+
+  private static boolean isMeteredHold(HometreeException failure) {
+    return failure.getCode() == ErrorCode.FORBIDDEN
+        && String.valueOf(failure.getMessage()).contains(MeteredLink.HOLD_REASON);
   }
 
   private void recordFailure(VolumeQueue queue, Id file, String problem) {
@@ -291,12 +392,19 @@ final class Fetcher implements AutoCloseable {
   /** Reads the file from its owner, or else from a predecessor's copy. */
   private @Nullable Download obtainCopy(FileHistory history, VolumeQueue queue) {
     if (isCopiedOften(history)) {
+      recordDelay(
+          queue,
+          history.file(),
+          "it was copied %d times within a day, so its next copy follows an hour after the last"
+              .formatted(MAX_PROMPT_COPIES));
       return null;
     }
     try {
-      return isReadable(history, queue) ? fetchFile(history.file(), queue) : inheritCopy(history);
+      return isReadable(history, queue)
+          ? fetchFile(history.file(), queue)
+          : inheritCopy(history, queue);
     } catch (HometreeException e) {
-      Download inherited = isOutdated(e) ? null : inheritCopy(history);
+      Download inherited = isOutdated(e) || isMeteredHold(e) ? null : inheritCopy(history, queue);
       if (inherited == null) {
         throw e;
       }
@@ -335,10 +443,12 @@ final class Fetcher implements AutoCloseable {
 
   private Download fetchFile(Id file, VolumeQueue queue) {
     OpenedFile source = context.content().getBackupTransfers().openOriginal(file, isOnline(queue));
+    clearOwnerHold(queue);
     try (ChunkReader reader = source.reader()) {
       Revision revision = source.revision();
       Download download =
           stageContent(
+              queue,
               reader,
               revision,
               revision.contentVersion(),
@@ -360,7 +470,7 @@ final class Fetcher implements AutoCloseable {
   }
 
   /** Duplicates the copy, so that each history expires and is verified on its own. */
-  private @Nullable Download inheritCopy(FileHistory history) {
+  private @Nullable Download inheritCopy(FileHistory history, VolumeQueue queue) {
     Predecessors.Match match = predecessors.findMatch(history);
     if (match == null) {
       return null;
@@ -372,6 +482,7 @@ final class Fetcher implements AutoCloseable {
       }
       Download download =
           stageContent(
+              queue,
               reader,
               match.revision(),
               source.version(),
@@ -387,6 +498,7 @@ final class Fetcher implements AutoCloseable {
   }
 
   private Download stageContent(
+      VolumeQueue queue,
       ChunkReader reader,
       Revision revision,
       Id version,
@@ -396,7 +508,7 @@ final class Fetcher implements AutoCloseable {
     requireSpace(size);
     StagedFile staged = store.getDirectory().stageFile();
     try {
-      int[] checksums = copyBlocks(reader, size, staged);
+      int[] checksums = copyBlocks(queue, reader, size, staged);
       String sha256 = HexFormat.of().formatHex(staged.finish(modifiedMillis));
       return new Download(
           revision,
@@ -438,13 +550,16 @@ final class Fetcher implements AutoCloseable {
     }
   }
 
-  private int[] copyBlocks(ChunkReader reader, long size, StagedFile staged) {
+  private int[] copyBlocks(VolumeQueue queue, ChunkReader reader, long size, StagedFile staged) {
     int[] checksums = new int[Math.toIntExact(Math.ceilDiv(size, Copy.BLOCK_BYTES))];
     CRC32C checksum = new CRC32C();
     for (long position = 0; position < size; ) {
       pacer.yieldIfDue();
       if (isClosed) {
         throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "the backup has stopped");
+      }
+      if (isHeld(queue)) {
+        throw new HometreeException(ErrorCode.FORBIDDEN, MeteredLink.HOLD_REASON);
       }
       ChunkRun run = reader.read(position, ChunkRun.alignUp(size));
       staged.write(

@@ -3,17 +3,21 @@ package hometree.backup;
 import hometree.model.Id;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * For each hour, how many files a backup had in it, and how many of those lost their content by the
  * end of that hour on the next day. A file counts once per window, and later files do not dilute
- * it. The counts are derived from the histories, and take memory per hour. Not thread-safe.
+ * it. The counts are derived from the histories, and take memory per hour. In an hour whose new
+ * files may dilute a loss, a window starts at each second. Not thread-safe.
  */
 final class LossCounts {
   /** Of {@code fileCount} files, {@code lostCount} were overwritten or deleted within a day. */
@@ -27,11 +31,16 @@ final class LossCounts {
     }
   }
 
-  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+  private static final long HOUR_SECONDS = Duration.ofHours(1).toSeconds();
   private static final long WINDOW_HOURS = 24;
 
-  /** By how much the window of each hour differs from that of the previous hour. */
-  private final TreeMap<Long, Window> differencesByHour = new TreeMap<>();
+  /** By how much the window that starts at each second differs from the previous one. */
+  private final TreeMap<Long, Window> differencesBySecond = new TreeMap<>();
+
+  /** The part of each hour's {@link Window#fileCount} that was created in that hour. */
+  private final Map<Long, Long> createdCountsByHour = new HashMap<>();
+
+  private final Set<Long> splitHours;
 
   private final long settledMillis;
   private final long startMillis;
@@ -40,9 +49,39 @@ final class LossCounts {
    * @param settledMillis the running time up to which losses do not count
    * @param startMillis files that existed by then count as having always existed
    */
-  LossCounts(long settledMillis, long startMillis) {
+  private LossCounts(long settledMillis, long startMillis, Set<Long> splitHours) {
+    this.splitHours = splitHours;
     this.settledMillis = settledMillis;
     this.startMillis = startMillis;
+  }
+
+  LossCounts(long settledMillis, long startMillis) {
+    this(settledMillis, startMillis, Set.of());
+  }
+
+  /**
+   * Returns this, or new counts that {@code addHistories} has filled, in which no loss is diluted.
+   */
+  LossCounts splitDilutedHours(Consumer<LossCounts> addHistories) {
+    Set<Long> hours = new HashSet<>(splitHours);
+    Window window = Window.NONE;
+    for (Map.Entry<Long, Window> difference : differencesBySecond.entrySet()) {
+      window = addWindows(window, difference.getValue());
+      if (window.isUnusual()) {
+        return this;
+      }
+      long hour = Math.floorDiv(difference.getKey(), HOUR_SECONDS);
+      long olderCount = window.fileCount() - createdCountsByHour.getOrDefault(hour, 0L);
+      if (new Window(window.lostCount(), olderCount).isUnusual()) {
+        hours.add(hour);
+      }
+    }
+    if (hours.equals(splitHours)) {
+      return this;
+    }
+    LossCounts split = new LossCounts(settledMillis, startMillis, hours);
+    addHistories.accept(split);
+    return split;
   }
 
   /** Adds {@code history} to the counts {@code factor} times, which is 1 or -1. */
@@ -63,21 +102,27 @@ final class LossCounts {
       return;
     }
     long fromMillis = spans.getFirst().fromMillis();
-    long firstHour = fromMillis <= startMillis ? Long.MIN_VALUE : toHour(fromMillis);
+    long firstHour = toHour(fromMillis <= startMillis ? Long.MIN_VALUE : fromMillis);
     long lastHour =
         toHour(spans.stream().mapToLong(Span::toMillis).max().orElseThrow()); // Open: the maximum.
     if (!lossHours.isEmpty()) {
       firstHour = Math.min(firstHour, lossHours.first());
       lastHour = Math.max(lastHour, lossHours.last());
     }
+    long nextSecond =
+        fromMillis > startMillis
+                && firstHour == toHour(fromMillis)
+                && splitHours.contains(firstHour)
+            ? toSecond(fromMillis)
+            : firstHour * HOUR_SECONDS;
     // A file that came and went within one hour must not count beside its replacement.
     if (firstHour < lastHour) {
-      addInterval(firstHour, lastHour, 0, factor);
+      addInterval(nextSecond, lastHour, 0, factor);
+      createdCountsByHour.merge(firstHour, (long) factor, Long::sum);
     }
-    long nextHour = firstHour;
     for (long hour : lossHours) {
-      addInterval(Math.max(nextHour, hour - WINDOW_HOURS), hour, factor, 0);
-      nextHour = hour + 1;
+      addInterval(Math.max(nextSecond, (hour - WINDOW_HOURS) * HOUR_SECONDS), hour, factor, 0);
+      nextSecond = (hour + 1) * HOUR_SECONDS;
     }
   }
 
@@ -85,7 +130,7 @@ final class LossCounts {
   Window findWorstWindow(Predicate<Window> test) {
     Window worst = Window.NONE;
     Window window = Window.NONE;
-    for (Window difference : differencesByHour.values()) {
+    for (Window difference : differencesBySecond.values()) {
       window = addWindows(window, difference);
       if (window.lostCount() > worst.lostCount() && test.test(window)) {
         worst = window;
@@ -118,14 +163,14 @@ final class LossCounts {
     return hours;
   }
 
-  private void addInterval(long firstHour, long lastHour, int lostCount, int fileCount) {
-    addDifference(firstHour, new Window(lostCount, fileCount));
-    addDifference(lastHour + 1, new Window(-lostCount, -fileCount));
+  private void addInterval(long firstSecond, long lastHour, int lostCount, int fileCount) {
+    addDifference(firstSecond, new Window(lostCount, fileCount));
+    addDifference((lastHour + 1) * HOUR_SECONDS, new Window(-lostCount, -fileCount));
   }
 
-  private void addDifference(long hour, Window difference) {
-    differencesByHour.merge(hour, difference, LossCounts::addWindows);
-    differencesByHour.remove(hour, Window.NONE);
+  private void addDifference(long second, Window difference) {
+    differencesBySecond.merge(second, difference, LossCounts::addWindows);
+    differencesBySecond.remove(second, Window.NONE);
   }
 
   private static Window addWindows(Window first, Window second) {
@@ -133,6 +178,10 @@ final class LossCounts {
   }
 
   private static long toHour(long millis) {
-    return Math.floorDiv(millis, HOUR_MILLIS);
+    return Math.floorDiv(toSecond(millis), HOUR_SECONDS);
+  }
+
+  private static long toSecond(long millis) {
+    return Math.floorDiv(millis, 1000);
   }
 }

@@ -38,6 +38,7 @@ final class OpenBackup implements AutoCloseable {
   private final Planner planner;
   private final Fetcher fetcher;
   private final Expirer expirer;
+  private final RetiredFingerprints fingerprints;
   private final Runnable finishStep;
   private final Runnable finishPlanStep;
   private Backup backup;
@@ -82,6 +83,7 @@ final class OpenBackup implements AutoCloseable {
     fetcher = new Fetcher(context, store, predecessors, onProgress);
     expirer = new Expirer(context, store.catalog, predecessors, this::saveHistories);
     scrubber = new Scrubber(context, store, onProgress);
+    fingerprints = new RetiredFingerprints(context, store);
     volumesOfRetiredDevices = listVolumesOfRetiredDevices();
     countedNanos = context.scheduler().getMonotonicNanos();
     nextPlanNanos = countedNanos;
@@ -126,6 +128,9 @@ final class OpenBackup implements AutoCloseable {
     String problem =
         backup.isStopped() ? "" : sourceProblem.isEmpty() ? fetcher.getProblem() : sourceProblem;
     store.catalog.state.createReport(problem).publishIfChanged(context.replica(), backup);
+    if (fingerprints.advancePass(volumes)) {
+      return Duration.ZERO;
+    }
     if (!isPlanCurrent() && !backup.isStopped()) {
       return Duration.ofNanos(Math.max(0, nextPlanNanos - context.scheduler().getMonotonicNanos()));
     }

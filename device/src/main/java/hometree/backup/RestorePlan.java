@@ -41,6 +41,7 @@ final class RestorePlan {
   /** The volumes of all backups, except those whose hosts have failed to answer. */
   private final Set<Id> volumes = new LinkedHashSet<>();
 
+  private final List<CatalogPath> catalogPaths;
   private @Nullable UncoveredFiles uncoveredFiles;
 
   /** Asks the hosts of those of {@code backups} that have {@code path} how well they know it. */
@@ -61,6 +62,8 @@ final class RestorePlan {
                     .thenComparing(part -> part.backup().isStopped())
                     .thenComparingInt(part -> part.innerPath().length()))
             .toList());
+    catalogPaths =
+        parts.stream().map(part -> CatalogPath.resolve(view, path, part.innerPath())).toList();
     if (parts.isEmpty() && (backups.isEmpty() || !getUncoveredFiles().hasAnyCopy())) {
       throw new HometreeException(
           ErrorCode.NOT_FOUND, "no backup contains %s: see `hometree backup list`".formatted(path));
@@ -87,18 +90,22 @@ final class RestorePlan {
           pageWarnings);
     }
     RestorePart part = parts.get(index);
+    CatalogPath catalogPath = catalogPaths.get(index);
     RestoreQuery.Result result =
         RestoreQuery.Result.decode(
             sendQuery(
                 part.backup().volume(),
                 new RestoreQuery.ListEntries(
                     part.backup().id(),
-                    part.innerPath(),
+                    catalogPath.path(),
+                    catalogPath.exactNames(),
                     millis,
                     isStart ? Id.NONE : Id.parse(fields[1]))));
     pageWarnings.add(result.warning());
     List<RestoredFile> files =
         result.files().stream()
+            .filter(
+                file -> catalogPath.file().isNone() || catalogPath.file().equals(file.key().file()))
             .map(file -> file.withPath(part.outerPath() + file.path()))
             .filter(file -> parts.stream().limit(index).noneMatch(p -> p.contains(file.path())))
             .toList();

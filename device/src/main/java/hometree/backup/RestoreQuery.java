@@ -16,9 +16,11 @@ sealed interface RestoreQuery {
    * Asks for a {@link Result} with the entries at or below {@code path}.
    *
    * @param path relative to the source, or empty; it matches in any letter case and Unicode form
+   * @param exactNames for each name of {@code path}, the only spelling that matches, or empty
    * @param position the last file of the previous page, or {@link Id#NONE}
    */
-  record ListEntries(String backupId, String path, long millis, Id position)
+  record ListEntries(
+      String backupId, String path, List<String> exactNames, long millis, Id position)
       implements RestoreQuery {}
 
   /** Asks for a {@link Result} with {@code files}, each with its best copy on {@code volume}. */
@@ -70,11 +72,17 @@ sealed interface RestoreQuery {
     return (switch (this) {
           case Prepare(String backupId, long millis, VersionVector vector) ->
               writer.writeByte(0).writeString(backupId).writeLong(millis).writeVector(vector);
-          case ListEntries(String backupId, String path, long millis, Id position) ->
+          case ListEntries(
+                  String backupId,
+                  String path,
+                  List<String> exactNames,
+                  long millis,
+                  Id position) ->
               writer
                   .writeByte(1)
                   .writeString(backupId)
                   .writeString(path)
+                  .writeList(exactNames, ByteWriter::writeString)
                   .writeLong(millis)
                   .writeId(position);
           case FindCopies(Id volume, long millis, List<RestoredFile> files) ->
@@ -94,7 +102,11 @@ sealed interface RestoreQuery {
       case 0 -> new Prepare(reader.readString(), reader.readLong(), reader.readVector());
       case 1 ->
           new ListEntries(
-              reader.readString(), reader.readString(), reader.readLong(), reader.readId());
+              reader.readString(),
+              reader.readString(),
+              reader.readList(ByteReader::readString),
+              reader.readLong(),
+              reader.readId());
       case 2 ->
           new FindCopies(reader.readId(), reader.readLong(), reader.readList(RestoredFile::decode));
       default -> throw new MalformedDataException("unknown type of backup query " + type);

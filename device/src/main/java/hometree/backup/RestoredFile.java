@@ -24,6 +24,12 @@ public record RestoredFile(
     long modifiedMillis,
     int permissions,
     String sha256) {
+  /**
+   * How often a restore lists a file whose copy it cannot read. A read that finds damage makes the
+   * next listing name another copy, such as the previous version.
+   */
+  public static final int MAX_ATTEMPT_COUNT = 3;
+
   /** Those of a file are in the order of preference. */
   public enum State {
     /** The copy has the content of that time. */
@@ -76,6 +82,10 @@ public record RestoredFile(
   public static String addNumber(String path, int number) {
     int dot = BackupLayout.findExtensionStart(path);
     return path.substring(0, dot) + " (" + number + ")" + path.substring(dot);
+  }
+
+  public boolean hasSeveralBlocks() {
+    return key.size() > Copy.BLOCK_BYTES;
   }
 
   boolean lacksContent() {

@@ -27,16 +27,24 @@ final class Scrubber {
   /** The findings and the position are saved after this long. */
   private static final Duration STEP_TIME = Duration.ofSeconds(2);
 
-  /** The copies whose {@link Copy#isDamaged} is wrong, and the last file that was verified. */
-  private record Step(Map<Copy, Id> misjudgedCopies, Id position) {}
+  /**
+   * @param misjudgedCopies those whose {@link Copy#isDamaged} is wrong
+   * @param unpromotedFiles see {@link CopyStore#isUnpromoted}
+   * @param position the last file that was verified
+   */
+  private record Step(Map<Copy, Id> misjudgedCopies, List<Id> unpromotedFiles, Id position) {}
+
+  private record FailedRead(Id file, Id version) {}
 
   private final BackupContext context;
   private final CopyStore store;
   private final Runnable onProgress;
   private final Pacer pacer;
   private final Set<Id> suspectedFiles = ConcurrentHashMap.newKeySet();
+  private final Set<FailedRead> failedReads = ConcurrentHashMap.newKeySet();
   private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
   private @Nullable CompletableFuture<Step> step;
+  private List<FailedRead> failedReadsOfStep = List.of();
   private boolean isStepOfSweep;
   private boolean isRestartDue;
 
@@ -51,7 +59,28 @@ final class Scrubber {
   }
 
   /** Thread-safe. */
-  void reportSuspect(Id file) {
+  void reportFailedRead(Id file, Id version) {
+    failedReads.add(new FailedRead(file, version));
+    reportSuspect(file);
+  }
+
+  /**
+   * Returns {@code history} with the damage that reads have found and no step has saved.
+   * Thread-safe.
+   */
+  FileHistory markFailedReads(FileHistory history) {
+    return failedReads.isEmpty()
+        ? history
+        : history.withCopies(
+            history.copies().stream()
+                .map(copy ->
+                    failedReads.contains(new FailedRead(history.file(), copy.version()))
+                        ? copy.withDamage(true)
+                        : copy)
+                .toList());
+  }
+
+  private void reportSuspect(Id file) {
     suspectedFiles.add(file);
     onProgress.run();
   }
@@ -79,9 +108,12 @@ final class Scrubber {
       List<FileHistory> findings = applyFindings(finished);
       // A disk that is failing may refuse the catalog's update.
       store.catalog.saveInIndex(findings);
+      failedReadsOfStep.forEach(failedReads::remove);
+      failedReadsOfStep = List.of();
       boolean hasSweepEnded =
           isStepOfSweep && !isRestartDue && finishSweepStep(finished.position());
       save.accept(findings);
+      store.repeatPromotions(finished.unpromotedFiles());
       if (hasSweepEnded) {
         store.catalog.compactSegments();
         waiters.forEach(waiter -> waiter.complete(true));
@@ -97,6 +129,8 @@ final class Scrubber {
     if (step == null && !suspectedFiles.isEmpty()) {
       List<Id> files = List.copyOf(suspectedFiles);
       files.forEach(suspectedFiles::remove);
+      failedReadsOfStep =
+          failedReads.stream().filter(read -> !suspectedFiles.contains(read.file())).toList();
       startStep(
           false,
           files.stream()
@@ -135,6 +169,7 @@ final class Scrubber {
   private Step verifyHistories(List<FileHistory> histories, boolean isTimeLimited) {
     long endNanos = context.scheduler().getMonotonicNanos() + STEP_TIME.toNanos();
     Map<Copy, Id> misjudgedCopies = new HashMap<>();
+    List<Id> unpromotedFiles = new ArrayList<>();
     Id position = Id.NONE;
     pacer.startSlice();
     for (FileHistory history : histories) {
@@ -143,13 +178,16 @@ final class Scrubber {
           misjudgedCopies.put(copy, history.file());
         }
       }
+      if (history.copies().stream().anyMatch(store::isUnpromoted)) {
+        unpromotedFiles.add(history.file());
+      }
       position = history.file();
       if (isTimeLimited && context.scheduler().getMonotonicNanos() - endNanos > 0) {
         break;
       }
     }
     pacer.finishSlice();
-    return new Step(misjudgedCopies, position);
+    return new Step(misjudgedCopies, unpromotedFiles, position);
   }
 
   private List<FileHistory> applyFindings(Step finished) {

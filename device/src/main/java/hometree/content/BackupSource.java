@@ -33,6 +33,11 @@ public interface BackupSource {
     throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "it is still starting");
   }
 
+  /** Returns whether this device holds the transfers of its files to other devices' backups. */
+  default boolean isMetered() {
+    return false;
+  }
+
   /** Answers what {@code reader} has passed to {@link BackupTransfers#sendQuery}. */
   byte[] answerQuery(byte[] query, DeviceId reader);
 }

@@ -293,6 +293,19 @@ public final class ManagedDirectory {
         });
   }
 
+  /** Returns whether the volume's disk is attached, but has no {@link ManagedFlag} file. */
+  public boolean lacksFlag() {
+    Path root = findRoot.get();
+    if (root == null) {
+      return false;
+    }
+    try (OpenDirectories directories = new OpenDirectories(root, opener)) {
+      return directories.readAttributes(FLAG) == null && hasMarker(directories);
+    } catch (IOException e) {
+      return false; // An absent or failing disk may have it.
+    }
+  }
+
   /** Returns the free space of the volume's disk. */
   public long readUsableBytes() {
     return runOperation(null, directories -> directories.getRootPath().toFile().getUsableSpace());
@@ -457,6 +470,12 @@ public final class ManagedDirectory {
     }
   }
 
+  private boolean hasMarker(OpenDirectories directories) throws IOException {
+    try (InputStream marker = Channels.newInputStream(directories.openFile(MARKER))) {
+      return ManagedFlag.isMarkerOf(marker.readNBytes(MAX_MARKER_BYTES), volume);
+    }
+  }
+
   /** The check keeps writes out of an empty mount point, and off another drive at this path. */
   private OpenDirectories openRoot() {
     Path root = findRoot.get();
@@ -465,11 +484,8 @@ public final class ManagedDirectory {
       OpenDirectories directories = null;
       try {
         directories = new OpenDirectories(root, opener);
-        try (InputStream marker = Channels.newInputStream(directories.openFile(MARKER))) {
-          if (directories.readAttributes(FLAG) != null
-              && ManagedFlag.isMarkerOf(marker.readNBytes(MAX_MARKER_BYTES), volume)) {
-            return directories;
-          }
+        if (hasMarker(directories) && directories.readAttributes(FLAG) != null) {
+          return directories;
         }
       } catch (IOException e) {
         cause = e;

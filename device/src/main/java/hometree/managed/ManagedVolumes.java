@@ -48,6 +48,15 @@ public final class ManagedVolumes implements AutoCloseable {
         : directories.computeIfAbsent(volume, this::createDirectory);
   }
 
+  /**
+   * As {@link #findDirectory}, for files that no scan records: the drive may be full or read-only.
+   */
+  public @Nullable ManagedDirectory findBackupDirectory(Id volume) {
+    return volumes.findReadableManagedRoot(volume) == null
+        ? null
+        : directories.computeIfAbsent(volume, this::createDirectory);
+  }
+
   @Override
   public void close() {
     cleanup.close();
@@ -56,7 +65,7 @@ public final class ManagedVolumes implements AutoCloseable {
   private ManagedDirectory createDirectory(Id volume) {
     return new ManagedDirectory(
         volume,
-        () -> volumes.findManagedRoot(volume),
+        () -> volumes.findReadableManagedRoot(volume),
         opener,
         scheduler.createExecutor(WorkClass.BLOCKING, MAX_CONCURRENT_SYNCS));
   }

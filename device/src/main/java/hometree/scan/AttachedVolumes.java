@@ -34,8 +34,10 @@ import hometree.scan.volume.Attachment;
 import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.DriveBundles;
 import hometree.scan.volume.DriveLocator;
+import hometree.scan.volume.ManagedFlag;
 import hometree.scan.volume.ReaddedVolumes;
 import hometree.scan.volume.SharedClasses;
+import hometree.scan.volume.VolumeGuard;
 import hometree.scan.volume.VolumeMounts;
 import hometree.scan.volume.VolumeNames;
 import hometree.scan.volume.VolumeOverlaps;
@@ -132,6 +134,18 @@ final class AttachedVolumes implements VolumeManager {
     return scanner != null && !isRecovering.getAsBoolean() && scanner.isWritable()
         ? scanner.getAttachment().root()
         : null;
+  }
+
+  @Override
+  public @Nullable Path findReadableManagedRoot(Id volume) {
+    VolumeScanner scanner = scanners.get(volume);
+    return scanner != null
+            && !isRecovering.getAsBoolean()
+            && Objects.toString(scanner.getMessage(), "")
+                .startsWith(VolumeGuard.UNWRITABLE_MESSAGE_PREFIX)
+            && ManagedFlag.isManaged(replica.getSnapshot(), volume)
+        ? scanner.getAttachment().root()
+        : findManagedRoot(volume);
   }
 
   @Override

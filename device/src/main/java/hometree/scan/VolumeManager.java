@@ -87,6 +87,9 @@ public interface VolumeManager extends AutoCloseable {
    */
   @Nullable Path findManagedRoot(Id volume);
 
+  /** As {@link #findManagedRoot}, but also of a drive that is too full or read-only for a scan. */
+  @Nullable Path findReadableManagedRoot(Id volume);
+
   /** Has the scanner of {@code volume}, if there is one, check its disk now and resume. */
   void checkDisk(Id volume);
 

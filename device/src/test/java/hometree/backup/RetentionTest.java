@@ -124,6 +124,20 @@ class RetentionTest {
         .isEqualTo(20);
   }
 
+  @ParameterizedTest
+  @CsvSource({"-600, 0", "0, 0", "1, 20", "600, 20"})
+  void onlyEarlierFilesOfTheSameHourDiluteALoss(long delaySeconds, long expectedCount) {
+    long createdMillis = toMillis(TODAY) + Duration.ofMinutes(20).toMillis();
+    FileHistory letter = createFile(createdMillis);
+    FileHistory added = createFile(createdMillis + delaySeconds * 1000);
+
+    assertThat(
+            countUnusualLosses(
+                Map.of(
+                    letter, 80, overwriteFile(letter, 2, 2), 20, added.withOrigin(NEW, NEW), 1000)))
+        .isEqualTo(expectedCount);
+  }
+
   @Test
   void acceptedDeletionDoesNotDiluteALoss() {
     FileHistory deleted = original.closeSpan("", toMillis(TODAY), start);
@@ -186,7 +200,8 @@ class RetentionTest {
   private long countUnusualLosses(Map<FileHistory, Integer> countsByHistory) {
     LossCounts losses = new LossCounts(retention.getSettledMillis(), 1);
     countsByHistory.forEach(losses::countHistory);
-    retention.suspendIfUnusual(losses);
+    retention.suspendIfUnusual(
+        losses.splitDilutedHours(split -> countsByHistory.forEach(split::countHistory)));
     return retention.getSuspendingFileCount();
   }
 
@@ -199,6 +214,12 @@ class RetentionTest {
     return history
         .replaceSpans("", millis, List.of(createSpan("", "a", version, millis)), ending)
         .putCopy(createCopy(version));
+  }
+
+  private FileHistory createFile(long createdMillis) {
+    return FileHistory.createEmpty(OLD, false)
+        .replaceSpans("", 0, List.of(createSpan("", "a", OLD, createdMillis)), start)
+        .putCopy(createCopy(OLD));
   }
 
   private static Span createSpan(String folder, String path, Id version, long fromMillis) {

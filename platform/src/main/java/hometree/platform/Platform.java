@@ -5,11 +5,14 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
+import hometree.platform.disk.NativePaths;
 import hometree.platform.linux.LinuxPlatform;
 import hometree.platform.macos.MacOsPlatform;
+import hometree.platform.windows.WindowsNames;
 import hometree.platform.windows.WindowsPlatform;
 import hometree.runtime.PageMemory;
 import hometree.scan.disk.DirectoryHandle;
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -56,6 +59,27 @@ public interface Platform {
   /** Returns the name of a local copy of an entry whose {@code name} is valid on POSIX. */
   default String toLocalName(String name) {
     return name;
+  }
+
+  /** As {@link #toLocalName}, for a file system with the rules of Windows, such as exFAT. */
+  default String toPortableName(String name) {
+    return WindowsNames.replaceForbidden(name);
+  }
+
+  /**
+   * Returns the child {@code name} of {@code directory}.
+   *
+   * @throws IllegalArgumentException if no path of this system has that name
+   */
+  default Path resolveName(Path directory, FileName name) {
+    if (FileName.of(name.toString()).equals(name)) {
+      return directory.resolve(name.toString());
+    }
+    Path path = NativePaths.resolve(directory, List.of(name));
+    if (!NativePaths.getName(path).equals(name)) {
+      throw new IllegalArgumentException("the name " + name + " is not UTF-8");
+    }
+    return path;
   }
 
   /** Returns an ASCII path that names the existing {@code directory} until the process ends. */

@@ -66,6 +66,11 @@ public final class ContentSender {
     return revision == null ? null : Id.parse(revision);
   }
 
+  /** Lets the client of a download stop reading for {@link #PAUSE_TIMEOUT}. */
+  public static void allowPauses(Exchange exchange) {
+    exchange.setIdleTimeout(PAUSE_TIMEOUT);
+  }
+
   /** Returns the strong entity tag of a content version. */
   public static String formatEntityTag(Id contentVersion) {
     return "\"" + contentVersion + "\"";
@@ -231,7 +236,7 @@ public final class ContentSender {
   private void transferBytes(
       Exchange exchange, ContentHandle handle, long position, long length, OutputStream body)
       throws IOException {
-    exchange.setIdleTimeout(PAUSE_TIMEOUT);
+    allowPauses(exchange);
     if (namesVersion(exchange)) {
       handle.transferTo(position, length, body);
       return;

@@ -374,7 +374,10 @@ paths:
                     items:
                       allOf:
                         - $ref: "#/components/schemas/Entry"
-                        - { type: object, properties: { has_older_version: { type: boolean } } }
+                        - type: object
+                          properties:
+                            has_older_version: { type: boolean }
+                            detached_backups: { type: array, items: { type: string }, description: "The names of the volumes that back it up, and whose last host is retired" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/backups/files:
     get:
@@ -404,6 +407,7 @@ paths:
                       type: object
                       properties:
                         path: { type: string }
+                        raw_names: { type: array, items: { type: string }, description: "The bytes of each name of `path` in hexadecimal, if one is not UTF-8" }
                         state: { enum: [exact, uncertain, outdated, missing, empty_directory] }
                         id: { type: string }
                         version: { type: string }

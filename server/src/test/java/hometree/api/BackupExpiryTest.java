@@ -33,6 +33,21 @@ class BackupExpiryTest extends BackupFixture {
   }
 
   @Test
+  void filesOfTheSameHourDoNotDiluteAnOverwriteOfEarlierOnes() throws IOException {
+    addBackup(DOCS);
+    writeFiles("letter", 40, "text");
+    waitForCopies();
+    long nextSecondMillis = System.currentTimeMillis() + 1000;
+    waitUntil("a second has passed", () -> System.currentTimeMillis() > nextSecondMillis);
+    writeFiles("ransom-note", 100, "pay");
+    waitForCopies();
+
+    writeFiles("letter", 10, "encrypted");
+
+    waitForSuspension(10);
+  }
+
+  @Test
   void lossesAddUpAcrossARestartAndAnAcceptanceLasts() throws IOException {
     addBackup(DOCS);
     writeFiles("letter", 25, "text");

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -255,6 +257,84 @@ class BackupTest extends BackupFixture {
     assertThat(restoreFiles(nas, DOCS, firstTime)).isEqualTo(Map.of("essay.txt", "first"));
     assertThat(restoreFiles(nas, DOCS, secondTime)).isEqualTo(Map.of("essay.txt", "second"));
     assertThat(restoreFiles(nas, DOCS, null)).isEqualTo(Map.of("essay.txt", "third"));
+  }
+
+  @Test
+  void copiesStopCountingOnceAnUnmanagedDiskIsAccepted() throws IOException {
+    writeFile("essay.txt", "text");
+    addBackup(DOCS);
+    Path vault = root.resolve("vault");
+    Files.move(vault, root.resolve("former"));
+    Files.writeString(Files.createDirectory(vault).resolve("other.bin"), "of another disk");
+
+    nas.node().getVolumeManager().acceptVolume("vault");
+
+    waitUntil(
+        "the copy is withdrawn",
+        () -> getBackup(nas).path("problem").asText().contains("not marked as managed"));
+    assertThat(getBackup(nas).path("missing_count").asInt()).isOne();
+    assertThat(countMatches(nas, "copies:2")).isZero();
+    assertThat(vault.resolve("Backups")).doesNotExist();
+
+    Files.delete(vault.resolve("other.bin"));
+    nas.node().getVolumeManager().acceptVolume("vault");
+    waitForCopies();
+    assertThat(readFiles(getBackupDirectory().resolve("current"))).containsOnlyKeys("essay.txt");
+  }
+
+  @Test
+  void scrubReturnsACopyToTheCurrentDirectory() throws IOException {
+    writeFile("essay.txt", "text");
+    LocalDate startDate = LocalDate.now(ZoneOffset.UTC);
+    addBackup(DOCS);
+    String version = listRestorePages(nas, DOCS, null).getFirst().at("/entries/0/version").asText();
+    Path current = getBackupDirectory().resolve("current/essay.txt");
+    // The copy may have been made on either side of midnight.
+    for (LocalDate date : List.of(startDate, startDate.plusDays(1))) {
+      Path directory = Files.createDirectories(getBackupDirectory().resolve("versions/" + date));
+      Files.copy(current, directory.resolve("essay." + version + ".txt"));
+    }
+    Files.delete(current);
+    laptop.node().setPaused(true);
+
+    sendRequest(nas, "POST", "/verify").requireJson();
+
+    assertThat(current).hasContent("text");
+  }
+
+  @Test
+  void archiveHasThePreviousVersionOfACopyThatIsDamagedAfterItsFirstBlock() throws IOException {
+    writeFile("essay.txt", "first");
+    Files.createDirectories(root.resolve("docs/C:/a\\b"));
+    addBackup(DOCS);
+    writeFile("essay.txt", "2".repeat(3 << 20));
+    waitForCopies();
+    laptop.node().setPaused(true);
+    Files.writeString(
+        getBackupDirectory().resolve("current/essay.txt"), "2".repeat((3 << 20) - 1) + "3");
+
+    Map<String, String> members = readArchive();
+
+    assertThat(members)
+        .containsOnlyKeys("essay.txt", "C_/a_b/", "NOT RESTORED.txt")
+        .containsEntry("essay.txt", "first");
+    assertThat(members.get("NOT RESTORED.txt")).contains("essay.txt", "earlier version");
+  }
+
+  @Test
+  void listedNameOfANamesakeInAFolderRestoresThatFileAlone() throws IOException {
+    writeFile("a/report.pdf", "one");
+    writeFile("b/report.pdf", "second");
+    putFolder("ext:pdf");
+    addBackup("/Papers");
+
+    JsonNode entries = nas.getClient().get("/v1/list?path=/Papers").requireJson().path("entries");
+
+    assertThat(
+            entries
+                .valueStream()
+                .map(entry -> restoreFiles(nas, "/Papers/" + entry.path("name").asText(), null)))
+        .containsExactlyInAnyOrder(Map.of("report.pdf", "one"), Map.of("report.pdf", "second"));
   }
 
   @Test

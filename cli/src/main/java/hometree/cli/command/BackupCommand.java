@@ -101,7 +101,7 @@ final class BackupCommand {
     List<JsonNode> incomplete;
     try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
       Duration activeTime = Duration.ZERO;
-      long previousCount = -1;
+      long maxCopiedCount = -1;
       while (true) {
         Duration startTime = progress.getElapsedTime();
         response = context.getClient().sendRequest(target.createRequest("GET", "", path));
@@ -112,14 +112,17 @@ final class BackupCommand {
                 .filter(backup -> backup.path("state").asText().equals("incomplete"))
                 .toList();
         long missingCount = sumField(incomplete, "missing_count");
-        if (missingCount != previousCount
+        long copiedCount =
+            sumField(response.path("backups").valueStream().toList(), "file_count") - missingCount;
+        // Files that keep changing make the count fall and rise without end.
+        if (copiedCount > maxCopiedCount
             || incomplete.stream().anyMatch(BackupCommand::canProgress)) {
           activeTime = startTime;
         }
         if (incomplete.isEmpty() || startTime.minus(activeTime).compareTo(STALL_TIMEOUT) > 0) {
           break;
         }
-        previousCount = missingCount;
+        maxCopiedCount = Math.max(maxCopiedCount, copiedCount);
         long fileCount = sumField(incomplete, "file_count");
         progress.showProgress(
             fileCount - missingCount,
@@ -216,6 +219,9 @@ final class BackupCommand {
           @Nullable String before,
       @Mixin TargetOption target)
       throws IOException {
+    if (before != null && before.isBlank()) {
+      throw CommandException.ofUsage("--before is empty: give a time, or omit it for the present");
+    }
     ApiRequest request =
         target
             .createRequest("GET", "/files", path)
@@ -232,20 +238,28 @@ final class BackupCommand {
         ApiRequest.get(PATH + "/lost"),
         entries -> {
           entries.forEach(entry ->
-              context
-                  .getTerminal()
-                  .printLine(
-                      entry.path("path").asText()
-                          + (entry.path("has_older_version").asBoolean()
-                              ? "  (a backup has an older version)"
-                              : "")));
+              context.getTerminal().printLine(entry.path("path").asText() + describeRemedy(entry)));
           context
               .getTerminal()
               .printNotice(
                   entries.isEmpty()
                       ? "No file of a retired device is lost."
-                      : "Gone for good: " + Formats.formatCount(entries.size(), "file") + ".");
+                      : "No active device has a backup or copy of %s. A pin or a cache may still hold some: try \"hometree get\" on each device before you remove a pin."
+                          .formatted(Formats.formatCount(entries.size(), "file")));
         });
+  }
+
+  private static String describeRemedy(JsonNode lostFile) {
+    if (!lostFile.path("detached_backups").isEmpty()) {
+      return "  (backed up on \"%s\": attach that disk to another device)"
+          .formatted(lostFile.path("detached_backups").path(0).asText());
+    }
+    if (lostFile.path("availability").asText().equals("cached")) {
+      return "  (this device still has it: save it with \"hometree get\")";
+    }
+    return lostFile.path("has_older_version").asBoolean()
+        ? "  (a backup has an older version)"
+        : "";
   }
 
   private static boolean canProgress(JsonNode backup) {

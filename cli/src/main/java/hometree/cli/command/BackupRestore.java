@@ -20,7 +20,6 @@ import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -31,6 +30,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,13 +39,22 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Writes the files of {@code backup restore}. It replaces nothing: a file that is already there is
  * skipped, and one whose name has other content gets a number.
  */
 final class BackupRestore {
+  private record FileKey(String id, String path) {
+    static FileKey of(JsonNode entry) {
+      return new FileKey(entry.path("id").asText(), entry.path("path").asText());
+    }
+  }
+
   private static final int THREAD_COUNT = 8;
+  private static final int BUFFER_BYTES = 16 << 10;
+  private static final int MAX_RETRIED_FILES = 10_000;
 
   private final CommandContext context;
   private final Path outputDirectory;
@@ -53,6 +62,10 @@ final class BackupRestore {
   private final AtomicLong byteCount = new AtomicLong();
   private final ObjectNode result = Json.createObject();
   private final SpooledList<JsonNode> lackingFiles = new SpooledList<>(Json.SPOOL_CODEC);
+
+  /** Why the latest listed copy of a file could not be read. */
+  private final Map<FileKey, String> readFailures = new ConcurrentHashMap<>();
+
   private long lackingCount;
 
   BackupRestore(CommandContext context, Path outputDirectory) {
@@ -82,12 +95,20 @@ final class BackupRestore {
       String cursor = null;
       do {
         JsonNode page = context.getClient().sendRequest(request.withParameter("cursor", cursor));
-        restorePage(page, threads);
+        restoreEntries(
+            page.path("volume").asText(), page.path("entries").valueStream().toList(), threads);
         page.path("warnings").forEach(warning -> warnings.add(warning.asText()));
         entryCount += page.path("entries").size();
         progress.showProgress(0, 0, Formats.formatCount(fileCount.get(), "file") + " restored");
         cursor = page.path("next_cursor").textValue();
       } while (cursor != null);
+      for (int count = 1;
+          count < RestoredFile.MAX_ATTEMPT_COUNT && !readFailures.isEmpty();
+          count++) {
+        retryFailures(request, threads);
+      }
+    } finally {
+      readFailures.forEach((key, problem) -> reportProblem(key.path(), problem));
     }
     warnings.forEach(context.getTerminal()::printError);
     boolean isIncomplete = !warnings.isEmpty();
@@ -116,74 +137,109 @@ final class BackupRestore {
     return lackingCount == 0 && !isIncomplete ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
   }
 
-  private void restorePage(JsonNode page, Executor threads) throws IOException {
-    if (!page.path("entries").isEmpty()) {
+  /** Lists the restore again, and writes the files of {@link #readFailures}. */
+  private void retryFailures(ApiRequest request, Executor threads) throws IOException {
+    String cursor = null;
+    do {
+      JsonNode page;
+      try {
+        page = context.getClient().sendRequest(request.withParameter("cursor", cursor));
+      } catch (CommandException e) {
+        return; // The files are named with their own failures.
+      }
+      restoreEntries(
+          page.path("volume").asText(),
+          page.path("entries")
+              .valueStream()
+              .filter(entry -> readFailures.remove(FileKey.of(entry)) != null)
+              .toList(),
+          threads);
+      cursor = page.path("next_cursor").textValue();
+    } while (cursor != null && !readFailures.isEmpty());
+  }
+
+  private void restoreEntries(String volume, List<JsonNode> entries, Executor threads)
+      throws IOException {
+    if (!entries.isEmpty()) {
       OutputFile.createPrivateDirectory(outputDirectory);
     }
     Set<Path> directories = ConcurrentHashMap.newKeySet();
-    // Namesakes take their numbers one after another.
     Collection<List<JsonNode>> namesakes =
-        page.path("entries")
-            .valueStream()
+        entries.stream()
             .collect(Collectors.groupingBy(entry -> Names.foldText(entry.path("path").asText())))
             .values();
-    String volume = page.path("volume").asText();
-    namesakes.stream()
-        .map(entries ->
-            CompletableFuture.runAsync(
-                () -> entries.forEach(entry -> restoreEntry(volume, entry, directories)), threads))
-        .toList()
-        .forEach(CompletableFuture::join);
+    // Files take their own names first, and then their namesakes take numbers one after another.
+    for (Stream<List<JsonNode>> batches :
+        List.of(
+            namesakes.stream().map(group -> group.subList(0, 1)),
+            namesakes.stream()
+                .filter(group -> group.size() > 1)
+                .map(group -> group.subList(1, group.size())))) {
+      batches
+          .map(batch ->
+              CompletableFuture.runAsync(
+                  () -> batch.forEach(entry -> restoreEntry(volume, entry, directories)), threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
     directories.forEach(directory -> OutputFile.syncDirectory(directory, context.getTerminal()));
   }
 
   private void restoreEntry(String volume, JsonNode entry, Set<Path> changedDirectories) {
-    String path = entry.path("path").asText();
     RestoredFile.State state =
         RestoredFile.State.valueOf(entry.path("state").asText().toUpperCase(Locale.ROOT));
     String problem = state.describeProblem();
     try {
-      Path target = resolveTarget(path);
       if (state != RestoredFile.State.MISSING) {
+        RestoreTarget target = RestoreTarget.resolve(context.getPlatform(), outputDirectory, entry);
         Path directory =
-            state == RestoredFile.State.EMPTY_DIRECTORY
-                ? target
-                : target.resolveSibling(".").normalize();
+            state == RestoredFile.State.EMPTY_DIRECTORY ? target.getPath(1) : target.directory();
         Files.createDirectories(directory);
         for (Path each = directory;
             each != null && each.startsWith(outputDirectory);
             each = each.getParent()) {
           changedDirectories.add(each);
         }
-      }
-      if (entry.has("version")) {
-        writeFile(volume, entry, path);
-        fileCount.incrementAndGet();
-        byteCount.addAndGet(entry.path("size").asLong());
+        if (entry.has("version")) {
+          writeFile(volume, entry, target);
+          fileCount.incrementAndGet();
+          byteCount.addAndGet(entry.path("size").asLong());
+        }
+        if (target.isSubstitute()) {
+          problem =
+              (problem == null ? "" : problem + "; ")
+                  + "the output directory's file system forbids its name, so it is "
+                  + outputDirectory.relativize(target.getPath(1));
+        }
       }
     } catch (CommandException e) {
-      problem = e.getMessage();
+      problem = String.valueOf(e.getMessage());
+      if (readFailures.size() < MAX_RETRIED_FILES) {
+        readFailures.put(FileKey.of(entry), problem);
+        return;
+      }
     } catch (IOException e) {
       problem = Formats.formatIoFailure(e);
     }
     if (problem != null) {
-      synchronized (lackingFiles) {
-        lackingCount++;
-        if (context.isJson()) {
-          lackingFiles.add(Json.createObject().put("path", path).put("problem", problem));
-        }
-        context.getTerminal().printError(path + ": " + problem);
-      }
+      reportProblem(entry.path("path").asText(), problem);
     }
   }
 
-  private void writeFile(String volume, JsonNode entry, String path) throws IOException {
-    Path target = resolveTarget(path);
-    for (int number = 2; Files.exists(target, LinkOption.NOFOLLOW_LINKS); number++) {
-      if (hasContent(target, entry)) {
+  private synchronized void reportProblem(String path, String problem) {
+    lackingCount++;
+    if (context.isJson()) {
+      lackingFiles.add(Json.createObject().put("path", path).put("problem", problem));
+    }
+    context.getTerminal().printError(path + ": " + problem);
+  }
+
+  private void writeFile(String volume, JsonNode entry, RestoreTarget target) throws IOException {
+    int number = 1;
+    for (; Files.exists(target.getPath(number), LinkOption.NOFOLLOW_LINKS); number++) {
+      if (hasContent(target.getPath(number), entry)) {
         return;
       }
-      target = resolveTarget(RestoredFile.addNumber(path, number));
     }
     HttpURLConnection response =
         context
@@ -195,15 +251,18 @@ final class BackupRestore {
                     .withParameter("version", entry.path("version").asText())
                     .withParameter("size", entry.path("size").asText()));
     int permissions =
-        Integer.parseInt(response.getHeaderField(ContentSender.PERMISSIONS_HEADER), 8);
+        Integer.parseInt(response.getHeaderField(ContentSender.PERMISSIONS_HEADER), 8) | 0400;
     try (InputStream input = response.getInputStream();
-        OutputFile output = new OutputFile(target, permissions | 0400)) {
+        OutputFile output = new OutputFile(target.getPath(number), permissions)) {
       if (!copyAndVerify(input, output.getOutput(), entry)) {
         throw new CommandException(
             "its copy is damaged or was cut off, and does not have its SHA-256");
       }
       output.setModified(Instant.parse(entry.path("modified").asText()));
-      output.publishFile(false);
+      output.setPermissions(permissions);
+      while (!output.tryPublishAs(target.getPath(number))) {
+        number++; // Another thread has taken the name.
+      }
     }
   }
 
@@ -217,22 +276,23 @@ final class BackupRestore {
     }
   }
 
+  /** Throws only the failures of {@code output}. */
   private static boolean copyAndVerify(InputStream input, OutputStream output, JsonNode entry)
       throws IOException {
     MessageDigest digest = Sha256.createDigest();
-    input.transferTo(new DigestOutputStream(output, digest));
-    return HexFormat.of().formatHex(digest.digest()).equals(entry.path("sha256").asText());
-  }
-
-  /** Paths come from another device, so one that would leave the directory is refused. */
-  private Path resolveTarget(String path) {
-    Path target = outputDirectory;
-    for (String name : path.split("/", -1)) {
-      if (name.equals(".") || name.equals("..") || name.contains("\0")) {
-        throw new CommandException("it is not a valid local path");
+    byte[] buffer = new byte[BUFFER_BYTES];
+    while (true) {
+      int count;
+      try {
+        count = input.read(buffer);
+      } catch (IOException e) {
+        return false;
       }
-      target = target.resolve(context.getPlatform().toLocalName(name));
+      if (count < 0) {
+        return HexFormat.of().formatHex(digest.digest()).equals(entry.path("sha256").asText());
+      }
+      digest.update(buffer, 0, count);
+      output.write(buffer, 0, count);
     }
-    return target;
   }
 }

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -78,14 +80,41 @@ public final class OutputFile implements Closeable {
 
   /** Syncs the bytes and renames the file. The caller then syncs its directory. */
   public void publishFile(boolean overwrites) throws IOException {
-    channel.force(true);
-    channel.close();
+    publishAs(target, overwrites);
+  }
+
+  /** As {@link #publishFile}, at a sibling of the target. Returns false if {@code path} exists. */
+  public boolean tryPublishAs(Path path) throws IOException {
+    try {
+      publishAs(path, false);
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      return false;
+    }
+  }
+
+  /** Sets {@code permissions} whatever the umask, on a file system that stores them. */
+  public void setPermissions(int permissions) throws IOException {
+    for (FileAttribute<?> attribute : toAttributes(temporary, permissions)) {
+      try {
+        Files.setAttribute(temporary, attribute.name(), attribute.value());
+      } catch (FileSystemException e) {
+        // FAT and exFAT give every file the permissions of the mount.
+      }
+    }
+  }
+
+  private void publishAs(Path path, boolean overwrites) throws IOException {
+    if (channel.isOpen()) {
+      channel.force(true);
+      channel.close();
+    }
     if (overwrites) {
-      Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
     } else {
       // Its test and its rename are two steps, and two names may differ only in case.
       synchronized (OutputFile.class) {
-        Files.move(temporary, target);
+        Files.move(temporary, path);
       }
     }
   }

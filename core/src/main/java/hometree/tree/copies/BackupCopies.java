@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -40,12 +41,27 @@ public final class BackupCopies {
   /** Returns the volumes of active devices that hold the content version of {@code fileRow}. */
   public static Set<Id> findCurrentVolumes(ReplicaSnapshot snapshot, int fileRow) {
     return findVolumes(
-        snapshot, fileRow, row -> snapshot.getTable().hasSameContentVersion(row, fileRow));
+        snapshot,
+        fileRow,
+        row -> snapshot.getTable().hasSameContentVersion(row, fileRow),
+        /* hasActiveHost= */ true);
   }
 
   /** Returns whether a volume of an active device holds any content version of {@code fileRow}. */
   public static boolean hasAnyVersion(ReplicaSnapshot snapshot, int fileRow) {
-    return !findVolumes(snapshot, fileRow, _ -> true).isEmpty();
+    return !findVolumes(snapshot, fileRow, _ -> true, /* hasActiveHost= */ true).isEmpty();
+  }
+
+  /** Returns the volumes of retired devices that hold the content version of {@code fileRow}. */
+  public static List<Volume> listDetachedVolumes(ReplicaSnapshot snapshot, int fileRow) {
+    return findVolumes(
+            snapshot,
+            fileRow,
+            row -> snapshot.getTable().hasSameContentVersion(row, fileRow),
+            /* hasActiveHost= */ false)
+        .stream()
+        .map(id -> Objects.requireNonNull(snapshot.getHousehold().volumes().get(id)))
+        .toList();
   }
 
   /** Returns the revisions that record a backup of {@code file} on {@code managedVolume}. */
@@ -121,7 +137,8 @@ public final class BackupCopies {
     return field.startsWith(Fields.BACKUP_COPY_PREFIX);
   }
 
-  private static Set<Id> findVolumes(ReplicaSnapshot snapshot, int fileRow, IntPredicate test) {
+  private static Set<Id> findVolumes(
+      ReplicaSnapshot snapshot, int fileRow, IntPredicate test, boolean hasActiveHost) {
     RecordTable table = snapshot.getTable();
     Household household = snapshot.getHousehold();
     Set<Id> volumes = new TreeSet<>();
@@ -135,7 +152,7 @@ public final class BackupCopies {
             Volume volume = household.volumes().get(id);
             if (volume != null
                 && !household.retiredVolumes().contains(id)
-                && household.isActive(volume.host())) {
+                && household.isActive(volume.host()) == hasActiveHost) {
               volumes.add(id);
             }
           }

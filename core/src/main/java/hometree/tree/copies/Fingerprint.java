@@ -39,6 +39,11 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
   /** A hard disk reads this much in the time that it takes to seek to the samples. */
   public static final long MAX_UNSAMPLED_BYTES = 4 << 20;
 
+  /** The start, middle and end: where formats keep headers, payload and indexes. */
+  public static final int SAMPLE_COUNT = 3;
+
+  public static final int SAMPLE_BYTES = 64 << 10;
+
   public static final int UNKNOWN_INODE = 0;
 
   private static final int SAMPLE_HASH_BYTES = 5;
@@ -49,6 +54,11 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
   /** Returns the fingerprint of a file of at most {@link #MAX_UNSAMPLED_BYTES}. */
   public static Fingerprint ofWholeFile(byte[] sha256) {
     return ofSamples(sha256).withDigest(sha256);
+  }
+
+  /** Returns the position of the sample {@code index} in a file of {@code size} bytes. */
+  public static long getSampleStart(long size, long index) {
+    return index * (size - SAMPLE_BYTES) / (SAMPLE_COUNT - 1);
   }
 
   /** Returns a fingerprint without a digest, of a file whose samples have {@code sha256}. */

@@ -4,6 +4,7 @@ import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.RecordType;
+import hometree.model.Volume;
 import hometree.tree.Entry;
 import hometree.tree.LostFile;
 import hometree.tree.RowAccess;
@@ -83,6 +84,9 @@ final class LostFiles implements PageSource<LostFile> {
                 new LostFile(
                     entries.get(index),
                     BackupCopies.hasAnyVersion(snapshot, page[index]),
+                    BackupCopies.listDetachedVolumes(snapshot, page[index]).stream()
+                        .map(Volume::name)
+                        .toList(),
                     byteCount))
             .toList(),
         RecordTable.NONE);

@@ -88,6 +88,10 @@ public record PeerRequest(
     return of(FrameType.BACKUP_QUERY, new ByteWriter().writeBytes(query), Protocol.BUSY_TIMEOUT);
   }
 
+  PeerRequest withType(FrameType newType) {
+    return new PeerRequest(newType, payload, readPosition, readEnd, deadline);
+  }
+
   PeerRequest withoutRead() {
     return new PeerRequest(type, payload, 0, 0, deadline);
   }

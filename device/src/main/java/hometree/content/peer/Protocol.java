@@ -107,7 +107,9 @@ public final class Protocol {
      * A content key, a managed volume's ID, and whether to read all of its backup there. The result
      * is then the SHA-256 digest, and otherwise empty.
      */
-    CHECK_BACKUP
+    CHECK_BACKUP,
+    /** As {@link #OPEN_NEWEST}. On a metered link it and its reads fail with {@code FORBIDDEN}. */
+    OPEN_FOR_BACKUP
   }
 
   private Protocol() {}

@@ -91,11 +91,14 @@ public final class RemoteFiles {
         : openResponse(file, response, deadline, cache::acquireLease);
   }
 
-  /** As {@link #openNewest} from the first byte, but the cache is neither read nor filled. */
+  /**
+   * As {@link #openNewest} from the first byte, for a backup. The cache is neither read nor filled.
+   */
   public OpenedFile openUncached(ListedFile file, ReadDeadline deadline) {
     long readEnd = ChunkRun.alignUp(Math.min(FIRST_READ_BYTES, file.getKey().size()));
     PeerRequest request =
-        PeerRequest.ofOpenNewest(file.revision(), 0, readEnd, deadline.getBusyDeadline());
+        PeerRequest.ofOpenNewest(file.revision(), 0, readEnd, deadline.getBusyDeadline())
+            .withType(Protocol.FrameType.OPEN_FOR_BACKUP);
     Response response = findNewest(file, request, 0, deadline, () -> false);
     return openResponse(file, Objects.requireNonNull(response), deadline, _ -> null);
   }

@@ -4,6 +4,7 @@ import hometree.codec.ByteReader;
 import hometree.codec.MalformedDataException;
 import hometree.content.ChunkReader;
 import hometree.content.ContentProvider;
+import hometree.content.MeteredLink;
 import hometree.content.OpenedFile;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
@@ -52,6 +53,7 @@ final class ServerSession {
   private final ContentThrottle throttle;
   private final LoadSignal load;
   private volatile @Nullable OpenFile openFile;
+  private volatile boolean isOpenForBackup;
 
   /** Not guarded, because a write to a client that has stalled holds the lock. */
   private volatile @Nullable Long idleSinceNanos = System.nanoTime();
@@ -193,8 +195,10 @@ final class ServerSession {
 
   private byte[] computeResult(FrameType type, ByteReader request) throws ProtocolException {
     closeFile();
+    isOpenForBackup = type == FrameType.OPEN_FOR_BACKUP;
     return switch (type) {
-      case OPEN_NEWEST -> {
+      case OPEN_NEWEST, OPEN_FOR_BACKUP -> {
+        requireAllowedTransfer();
         OpenedFile opened = provider.openNewest(request.readId(), request.readId());
         openFile = new OpenFile(ContentKey.of(opened.revision()), opened.reader());
         yield Protocol.encodeOpenedFile(opened);
@@ -258,10 +262,17 @@ final class ServerSession {
     if (file == null) {
       throw new HometreeException(ErrorCode.INVALID_REQUEST, "no file is open on this stream");
     }
+    requireAllowedTransfer();
     try (var _ = load.startWaiter()) {
       return position < file.key().size()
           ? file.reader().read(position, end)
           : new ChunkRun(position, new byte[0], new int[0]);
+    }
+  }
+
+  private void requireAllowedTransfer() {
+    if (isOpenForBackup && provider.getBackups().isMetered()) {
+      throw new HometreeException(ErrorCode.FORBIDDEN, MeteredLink.HOLD_REASON);
     }
   }
 

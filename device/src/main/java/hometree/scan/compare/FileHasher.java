@@ -5,6 +5,7 @@ import hometree.model.Revision;
 import hometree.model.Sha256;
 import hometree.scan.read.LocalFiles;
 import hometree.scan.read.LocalFiles.UnverifiedFile;
+import hometree.tree.copies.Fingerprint;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.function.BooleanSupplier;
@@ -12,12 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The SHA-256 of one content version, or of its samples, computed in resumable steps. */
 final class FileHasher {
-  /** The start, middle and end: where formats keep headers, payload and indexes. */
-  private static final int SAMPLE_COUNT = 3;
-
-  private static final int SAMPLE_BYTES = 64 << 10;
 
   private final Id file;
+
   private final Id contentVersion;
   private final long size;
   private final int rangeCount;
@@ -49,7 +47,7 @@ final class FileHasher {
 
   /** The file must be larger than its samples. */
   static FileHasher ofSamples(Revision revision) {
-    return new FileHasher(revision, SAMPLE_COUNT, SAMPLE_BYTES, null);
+    return new FileHasher(revision, Fingerprint.SAMPLE_COUNT, Fingerprint.SAMPLE_BYTES, null);
   }
 
   /**
@@ -66,8 +64,7 @@ final class FileHasher {
             : localFiles.openUnverified(unverified, contentVersion)) {
       while (hashedBytes < totalBytes) {
         long offset = hashedBytes % rangeBytes;
-        long rangeStart =
-            hashedBytes / rangeBytes * (size - rangeBytes) / Math.max(1, rangeCount - 1);
+        long rangeStart = Fingerprint.getSampleStart(size, hashedBytes / rangeBytes);
         buffer.clear().limit((int) Math.min(buffer.capacity(), rangeBytes - offset));
         hashedBytes += reader.read(buffer, rangeStart + offset);
         digest.update(buffer.flip());

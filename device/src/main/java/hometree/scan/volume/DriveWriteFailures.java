@@ -63,7 +63,8 @@ final class DriveWriteFailures {
         Objects.requireNonNull(replica.getSnapshot().getHousehold().volumes().get(volume));
     return new ScanStoppedException(
         State.WAITING,
-        ("cannot write to the drive (%s), so its changes are not recorded; make it writable and free some space, or run"
+        (VolumeGuard.UNWRITABLE_MESSAGE_PREFIX
+                + " (%s), so its changes are not recorded; make it writable and free some space, or run"
                 + " `hometree volume accept \"%s\"` and sync this device with the drive's next host first")
             .formatted(cause, record.name()));
   }

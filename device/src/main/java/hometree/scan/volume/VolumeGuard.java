@@ -33,6 +33,7 @@ public final class VolumeGuard {
   public static final String RECOVERY_MESSAGE =
       "this device is catching up with its peers; the scan starts afterwards";
 
+  public static final String UNWRITABLE_MESSAGE_PREFIX = "cannot write to the drive";
   private static final int MAX_SAMPLED_ENTRIES = 1000;
 
   private final VolumeMounts mounts;

@@ -1,7 +1,6 @@
 package hometree.api.archive;
 
 import hometree.content.Availability;
-import hometree.http.ContentSender;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Json;
@@ -33,7 +32,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Describes and sends the archive of a folder, of a rule's matches or of selected entries. */
@@ -42,7 +40,6 @@ public final class ArchiveEndpoints implements Endpoints {
   private record Selection(List<String> ids, @Nullable String parent) {}
 
   private static final int MAX_SELECTION_COUNT = 8;
-  private static final String DEFAULT_NAME = "hometree";
 
   private final Node node;
 
@@ -111,13 +108,7 @@ public final class ArchiveEndpoints implements Endpoints {
     try (ArchivePlan plan = new ArchivePlan(view, archivePool)) {
       addMembers(plan, view, query);
       String name = getArchiveName(view, query);
-      exchange
-          .getResponseHeaders()
-          .put(
-              "Content-Disposition",
-              ContentSender.formatDisposition(
-                  (name.isEmpty() ? DEFAULT_NAME : name) + ".zip", true));
-      OutputStream body = exchange.openBody(HttpStatus.OK_200, "application/zip");
+      OutputStream body = ZipWriter.openDownload(exchange, name);
       if (!exchange.isHead()) {
         ArchiveWriter.writeArchive(
             plan,

@@ -79,8 +79,7 @@ final class ArchivePlan implements AutoCloseable {
     if (entry.type() == EntryType.SYMLINK) {
       return;
     }
-    // On Windows, a backslash or a drive prefix could make an extractor leave its target directory.
-    String name = prefix + names.reserveName(entryName.replaceAll("\\\\|(?<=^\\p{Alpha}):", "_"));
+    String name = prefix + names.reserveName(ZipWriter.sanitizePath(entryName));
     chargeBytes(BYTES_PER_MEMBER + Character.BYTES * (name.length() + path.length()));
     members.add(new Member(entry.isDirectory() ? name + "/" : name, path, entry));
   }

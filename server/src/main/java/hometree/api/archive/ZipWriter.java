@@ -3,6 +3,8 @@ package hometree.api.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.content.ContentHandle;
+import hometree.http.ContentSender;
+import hometree.http.Exchange;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,12 +14,14 @@ import java.util.zip.Deflater;
 import org.apache.commons.compress.archivers.zip.UnixStat;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
+import org.eclipse.jetty.http.HttpStatus;
 
 /**
  * Streams a ZIP archive whose members only their owner can access. It does not compress, because
  * most large files already are. Without {@link #finishArchive}, no extractor takes it for complete.
  */
 public final class ZipWriter {
+  private static final String DEFAULT_NAME = "hometree";
   private static final int BUFFER_BYTES = 128 * 1024;
 
   private static final int READABLE_FILE_MODE = UnixStat.FILE_FLAG | 0400;
@@ -41,6 +45,24 @@ public final class ZipWriter {
   public ZipWriter(OutputStream output) {
     zip = new ZipArchiveOutputStream(new BufferedOutputStream(output, BUFFER_BYTES));
     zip.setLevel(Deflater.NO_COMPRESSION);
+  }
+
+  /** Starts the response that is the archive {@code name}, which may be empty. */
+  public static OutputStream openDownload(Exchange exchange, String name) {
+    exchange
+        .getResponseHeaders()
+        .put(
+            "Content-Disposition",
+            ContentSender.formatDisposition((name.isEmpty() ? DEFAULT_NAME : name) + ".zip", true));
+    ContentSender.allowPauses(exchange);
+    return exchange.openBody(HttpStatus.OK_200, "application/zip");
+  }
+
+  /**
+   * On Windows, a backslash or a drive prefix could make an extractor leave its target directory.
+   */
+  public static String sanitizePath(String path) {
+    return path.replaceAll("\\\\|(?<=(^|/)\\p{Alpha}):", "_");
   }
 
   /** {@code name} ends with a slash. */

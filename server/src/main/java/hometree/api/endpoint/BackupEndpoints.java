@@ -102,6 +102,7 @@ public final class BackupEndpoints implements Endpoints {
           (item, file) -> {
             entryWriter.writeMembers(item, file.entry());
             item.writeBooleanField("has_older_version", file.hasOlderVersion());
+            Json.writeStrings(item, "detached_backups", file.detachedBackups());
           });
     });
   }

@@ -1,8 +1,10 @@
 package hometree.api.endpoint;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import hometree.api.archive.RestoreArchive;
 import hometree.api.archive.ZipWriter;
 import hometree.backup.BackupService;
+import hometree.backup.RawNames;
 import hometree.backup.RestoredFile;
 import hometree.content.BackupTransfers;
 import hometree.content.ContentHandle;
@@ -18,35 +20,26 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.node.Node;
-import hometree.runtime.HeapShare;
-import hometree.runtime.ResourceBudget;
-import hometree.tree.column.Names;
+import hometree.scan.disk.FileName;
 import hometree.tree.name.TreePaths;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists and sends the files of a backup as they were at one time. */
 public final class RestoreEndpoints implements Endpoints {
-  private static final String REPORT_NAME = "NOT RESTORED.txt";
-  private static final int MAX_REPORTED_FILES = 10_000;
-
-  /** A ZIP file ends with a list of its entries, which is held in memory. */
-  private static final long MAX_ARCHIVE_FILES =
-      ResourceBudget.PROCESS.getShareBytes(HeapShare.JOBS) / 2048;
-
+  private final Node node;
   private final BackupService backups;
   private final BackupTransfers transfers;
 
   public RestoreEndpoints(Node node) {
+    this.node = node;
     backups = node.getBackupService();
     transfers = node.getContentService().getBackupTransfers();
   }
@@ -72,12 +65,19 @@ public final class RestoreEndpoints implements Endpoints {
       json.writeStringField("next_cursor", page.nextCursor());
       json.writeBooleanField("incomplete", !page.warnings().isEmpty());
       Json.writeStrings(json, "warnings", page.warnings());
-      Json.writeObjects(json, "entries", page.files(), RestoreEndpoints::writeFile);
+      Json.writeObjects(json, "entries", page.files(), this::writeFile);
     });
   }
 
-  private static void writeFile(JsonGenerator json, RestoredFile file) throws IOException {
+  private void writeFile(JsonGenerator json, RestoredFile file) throws IOException {
     json.writeStringField("path", file.path());
+    List<FileName> rawNames = RawNames.findNames(node.getReplica().getSnapshot(), file);
+    if (!rawNames.isEmpty()) {
+      Json.writeStrings(
+          json,
+          "raw_names",
+          rawNames.stream().map(name -> HexFormat.of().formatHex(name.bytes())).toList());
+    }
     json.writeStringField("state", file.getState().name().toLowerCase(Locale.ROOT));
     json.writeStringField("id", file.key().file().toString());
     if (!file.key().version().isNone()) {
@@ -107,6 +107,7 @@ public final class RestoreEndpoints implements Endpoints {
       exchange
           .getResponseHeaders()
           .put(ContentSender.PERMISSIONS_HEADER, Integer.toOctalString(handle.getPermissions()));
+      ContentSender.allowPauses(exchange);
       OutputStream body = exchange.openBody(200, "application/octet-stream");
       handle.transferTo(0, exchange.isHead() ? 0 : key.size(), body);
     }
@@ -114,76 +115,12 @@ public final class RestoreEndpoints implements Endpoints {
 
   private void sendArchive(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
-    List<BackupService.RestorePage> pages = new ArrayList<>(List.of(listFiles(query, null)));
-    long fileCount = pages.getLast().files().size();
-    while (pages.getLast().nextCursor() != null) {
-      pages.add(listFiles(query, pages.getLast().nextCursor()));
-      fileCount += pages.getLast().files().size();
-      if (fileCount > MAX_ARCHIVE_FILES) {
-        throw new HometreeException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "an archive has at most %d files on this device: restore a subdirectory, or use `hometree backup restore`"
-                .formatted(MAX_ARCHIVE_FILES));
-      }
-    }
+    RestoreArchive archive = new RestoreArchive(node, cursor -> listFiles(query, cursor));
     List<String> names = TreePaths.splitPath(query.requireString("path"));
-    exchange
-        .getResponseHeaders()
-        .put(
-            "Content-Disposition",
-            ContentSender.formatDisposition(
-                (names.isEmpty() ? "hometree" : names.getLast()) + ".zip", true));
-    OutputStream body = exchange.openBody(200, "application/zip");
+    OutputStream body = ZipWriter.openDownload(exchange, names.isEmpty() ? "" : names.getLast());
     if (!exchange.isHead()) {
-      writeArchive(pages, new ZipWriter(body));
+      archive.writeArchive(new ZipWriter(body));
     }
-  }
-
-  private void writeArchive(List<BackupService.RestorePage> pages, ZipWriter archive)
-      throws IOException {
-    Set<String> takenPaths = new HashSet<>(Set.of(Names.foldText(REPORT_NAME)));
-    List<String> problems = new ArrayList<>();
-    pages.stream()
-        .flatMap(page -> page.warnings().stream())
-        .distinct()
-        .forEach(warning -> problems.add(warning + "\r\n"));
-    for (BackupService.RestorePage page : pages) {
-      for (RestoredFile file : page.files()) {
-        String path = file.path().replace('\\', '_');
-        for (int number = 2; !takenPaths.add(Names.foldText(path)); number++) {
-          path = RestoredFile.addNumber(file.path().replace('\\', '_'), number);
-        }
-        String problem = writeEntry(page.volume(), file, path, archive);
-        if (problem != null && problems.size() < MAX_REPORTED_FILES) {
-          problems.add(path + ": " + problem + "\r\n");
-        }
-      }
-    }
-    if (!problems.isEmpty()) {
-      archive.writeText(REPORT_NAME, String.join("", problems));
-    }
-    archive.finishArchive();
-  }
-
-  /** Returns why the entry is not as it was, or null. */
-  private @Nullable String writeEntry(Id volume, RestoredFile file, String path, ZipWriter archive)
-      throws IOException {
-    if (file.getState() == RestoredFile.State.EMPTY_DIRECTORY) {
-      if (!path.isEmpty()) {
-        archive.writeDirectory(path.endsWith("/") ? path : path + "/");
-      }
-    } else if (file.getState() != RestoredFile.State.MISSING) {
-      ContentHandle handle;
-      try {
-        handle = transfers.openCopy(volume, file.key(), "its copy");
-      } catch (HometreeException e) {
-        return e.getMessage();
-      }
-      try (handle) {
-        archive.writeFile(path, handle, file.modifiedMillis());
-      }
-    }
-    return file.getState().describeProblem();
   }
 
   private BackupService.RestorePage listFiles(Query query, @Nullable String cursor) {

@@ -119,22 +119,29 @@ function createMissingFiles(files) {
 /** @param {LostFiles} lost */
 function createLostSection({ entries, total_count: fileCount, byte_count: byteCount }) {
   return [
-    createSectionHeader("Gone for good"),
+    createSectionHeader("No backup or copy"),
     createHint(
-      `${formatCount(fileCount, "file")} (${formatBytes(byteCount)}) of retired devices, with no copy and no backup.`,
+      `${formatCount(fileCount, "file")} (${formatBytes(byteCount)}) of retired devices, with no copy and no backup on an active device. A pin may still hold some: download them there before you remove it.`,
     ),
     createBox(
       "card rows",
-      entries.map(({ id, path = "/", has_older_version: hasOlderVersion }) =>
-        createBox(
-          "row",
-          createElement(
-            "a",
-            { class: "grow", href: buildEntryLink(path, id) },
-            createUserText(path),
+      entries.map(
+        ({ id, path = "/", has_older_version: hasOlderVersion, detached_backups: drives }) =>
+          createBox(
+            "row",
+            createElement(
+              "a",
+              { class: "grow", href: buildEntryLink(path, id) },
+              createUserText(path),
+            ),
+            hasOlderVersion && createBadge("neutral", "An older version is backed up"),
+            drives.length > 0 &&
+              createHint(
+                "Backed up on ",
+                createUserText(drives.join(", ")),
+                ". Attach it to another device.",
+              ),
           ),
-          hasOlderVersion && createBadge("neutral", "An older version is backed up"),
-        ),
       ),
     ),
     fileCount > entries.length && createHint("“hometree backup lost” lists them all."),
