@@ -151,7 +151,9 @@ public final class RemoteFiles {
     return replacedVersions.findRefusal(version) != null;
   }
 
-  /** An owner whose disk is absent is asked again as a holder, if it hosts a backup of the file. */
+  /**
+   * An owner whose disk is absent is asked again as a holder, of a backup or of its drive's pin.
+   */
   private @Nullable Response findNewest(
       ListedFile file,
       PeerRequest request,
@@ -163,7 +165,7 @@ public final class RemoteFiles {
     } catch (HometreeException e) {
       if (e.getCode() != ErrorCode.OWNER_UNREACHABLE
           || !pool.isResponsive(file.volume().host())
-          || !reachability.isBackedUpByOwner(file)) {
+          || !(file.volume().portable() || reachability.isBackedUpByOwner(file))) {
         throw e;
       }
       PeerRequest exact = PeerRequest.ofOpenExact(file.getKey(), deadline.getBusyDeadline());
