@@ -40,6 +40,9 @@ public final class CopyComparer {
   private static final int MAX_RESULTS_PER_STEP = 4096;
   private static final int MAX_FILES_PER_BATCH = 2048;
 
+  /** A batch that ends early returns the rest of its requests to the queue. */
+  private static final int MAX_REQUESTS_PER_BATCH = 256;
+
   private final Replica replica;
   private final LocalFiles localFiles;
   private final BooleanSupplier isPaused;
@@ -224,8 +227,17 @@ public final class CopyComparer {
     }
 
     private void readNextBatch(Purpose purpose, BooleanSupplier isExpired) {
-      RoaringBitmap queuedRows =
-          purpose == Purpose.REQUESTED_DIGEST ? takeRequestedRow() : queue.getRows(purpose);
+      if (purpose != Purpose.REQUESTED_DIGEST) {
+        readBatch(purpose, queue.getRows(purpose), isExpired);
+        return;
+      }
+      RoaringBitmap rows = takeRequestedRows();
+      readBatch(purpose, rows, isExpired);
+      rows.forEach((int row) -> requestedFiles.add(Records.getId(snapshot.getTable(), row)));
+    }
+
+    /** Reads the first of {@code queuedRows}, and removes those that it has read. */
+    private void readBatch(Purpose purpose, RoaringBitmap queuedRows, BooleanSupplier isExpired) {
       int[] rows = listRowsOfFirstVolume(queuedRows);
       if (rows.length == 0) {
         return;
@@ -255,14 +267,18 @@ public final class CopyComparer {
       recordOutcome(purpose, rows[0], outcomes.getFirst());
     }
 
-    private RoaringBitmap takeRequestedRow() {
-      RecordKey file = RecordKey.ofEntity(requestedFiles.removeFirst());
-      if (!Objects.equals(snapshot.findWinner(file), replica.getSnapshot().findWinner(file))) {
-        laterRequests.add(file.subject());
-        return new RoaringBitmap();
+    private RoaringBitmap takeRequestedRows() {
+      RoaringBitmap rows = new RoaringBitmap();
+      for (int count = 0; count < MAX_REQUESTS_PER_BATCH && !requestedFiles.isEmpty(); count++) {
+        RecordKey file = RecordKey.ofEntity(requestedFiles.removeFirst());
+        int row = snapshot.findRow(file);
+        if (!Objects.equals(snapshot.findWinner(file), replica.getSnapshot().findWinner(file))) {
+          laterRequests.add(file.subject());
+        } else if (row != NONE) {
+          rows.add(row);
+        }
       }
-      int row = snapshot.findRow(file);
-      return row == NONE ? new RoaringBitmap() : RoaringBitmap.bitmapOf(row);
+      return rows;
     }
 
     /** Returns the first of {@code rows}, up to one that is on another volume. */
