@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -50,7 +51,7 @@ public final class MissingEntries {
   private static final long BYTES_PER_CANDIDATE = 20;
 
   /** Covers the keys and matches of one entry in {@link Suggestions}. */
-  private static final long BYTES_PER_SUBJECT = 3072;
+  private static final long BYTES_PER_SUBJECT = 3584;
 
   private final TreeState state;
   private final ReplicaSnapshot snapshot;
@@ -127,12 +128,30 @@ public final class MissingEntries {
                                 .mapToObj(this::findSubject)
                                 .filter(Objects::nonNull)
                                 .toList())
-                        .collectResults());
+                        .collectResults(this::streamSubjects));
 
     return rows ->
         Arrays.stream(rows)
             .mapToObj(row -> describeEntry(row, suggestions.listSuggestions(row)))
             .toList();
+  }
+
+  /** Returns the missing entries with a member whose anchor {@code anchorTest} accepts. */
+  private Stream<Suggestions.Subject> streamSubjects(Predicate<Anchor> anchorTest) {
+    RoaringBitmap records = new RoaringBitmap();
+    for (int record : state.annotations.computeAllCandidates()) {
+      int row = snapshot.findRow(record);
+      Anchor anchor =
+          row == RecordTable.NONE || state.isShown(row)
+              ? null
+              : Anchor.findLatest(snapshot, getId(row));
+      if (anchor != null && anchorTest.test(anchor)) {
+        records.add(record);
+      }
+    }
+    RoaringBitmap rows = new RoaringBitmap();
+    forEachMissingRow(records.toArray(), null, rows::add);
+    return rows.stream().mapToObj(this::findSubject).filter(Objects::nonNull);
   }
 
   private boolean wasWithin(int row, @Nullable String path) {

@@ -9,8 +9,8 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Sha256;
 import hometree.tree.MissingQuery;
-import hometree.tree.Suggestion;
 import hometree.tree.Suggestion.Evidence;
+import hometree.tree.Suggestion;
 import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.Fingerprint;
@@ -37,6 +37,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -167,10 +169,36 @@ final class Suggestions {
     return startsWith(splitFolded(path), splitFolded(ancestor));
   }
 
-  Results collectResults() {
-    Results results = new Results(table, paths, matchesByRow);
+  /**
+   * Also compares the best matches with the missing entries that are no subjects.
+   *
+   * @param findMissing returns the missing entries among those whose anchors it accepts
+   */
+  Results collectResults(Function<Predicate<Anchor>, Stream<Subject>> findMissing) {
+    Map<Integer, long[]> bestKeysByRow = new HashMap<>();
+    LongSet sizes = new LongOpenHashSet();
     matchesByRow.forEach((row, matches) -> {
       if (isUnambiguous(Objects.requireNonNull(subjectsByRow.get(row)), matches)) {
+        Match best = matches.getFirst();
+        long[] path = Objects.requireNonNull(findPath(best.row()));
+        long[] keys = computeKeys(table.getType(best.row()), hashText(findDigest(best.row())), hashMetadata(best.row()), path, path);
+        bestKeysByRow.put(row, Arrays.copyOf(keys, best.rank() + 1));
+        if (table.getSize(best.row()) > 0) {
+          sizes.add(table.getSize(best.row()));
+        }
+      }
+    });
+    LongSet uncontestedKeys = new LongOpenHashSet();
+    bestKeysByRow.values().forEach(keys -> Arrays.stream(keys).forEach(uncontestedKeys::add));
+    if (!uncontestedKeys.isEmpty()) {
+      findMissing
+          .apply(anchor -> sizes.contains(anchor.getSize()) || nameHashes.contains(Names.computeHash(Names.foldText(Names.decodeName(anchor.getName())))))
+          .filter(other -> !subjectsByRow.containsKey(other.row()))
+          .forEach(other -> Arrays.stream(computeKeys(other)).forEach(uncontestedKeys::remove));
+    }
+    Results results = new Results(table, paths, matchesByRow);
+    bestKeysByRow.forEach((row, keys) -> {
+      if (Arrays.stream(keys).allMatch(key -> key == NO_KEY || uncontestedKeys.contains(key))) {
         results.unambiguousRows.add(row);
       }
     });
@@ -210,10 +238,7 @@ final class Suggestions {
   private void examineRow(int row, int nameHash) {
     long size = table.getSize(row);
     long digest = sizesWithDigest.contains(size) ? hashText(findDigest(row)) : NO_KEY;
-    long metadata =
-        table.getType(row) == RecordType.DIRECTORY
-            ? NO_KEY
-            : hashMetadata(size, table.getModifiedMillis(row));
+    long metadata = hashMetadata(row);
     if (nameHashes.contains(nameHash)
         || metadataHashes.contains(metadata)
         || digestHashes.contains(digest)) {
@@ -331,7 +356,7 @@ final class Suggestions {
   /** Returns the path that {@code subject} has if the source directory became the target. */
   private List<String> computePosition(Subject subject) {
     List<String> path = splitFolded(subject.lastPath());
-    return sourceNames.isEmpty() || targetNames.isEmpty()
+    return sourceNames.isEmpty() || targetNames.isEmpty() || !startsWith(path, sourceNames)
         ? path
         : Stream.concat(targetNames.stream(), path.stream().skip(sourceNames.size())).toList();
   }
@@ -395,6 +420,12 @@ final class Suggestions {
     return text == null
         ? NO_KEY
         : ByteBuffer.wrap(Sha256.computeDigest(text.getBytes(UTF_8))).getLong();
+  }
+
+  private long hashMetadata(int row) {
+    return table.getType(row) == RecordType.DIRECTORY
+        ? NO_KEY
+        : hashMetadata(table.getSize(row), table.getModifiedMillis(row));
   }
 
   /** Empty files have no content to compare. */
