@@ -291,7 +291,7 @@ No sweep has run on the code with all of these fixes.
 | `FILES` 414013881 | A file was rotated and trashed before a scan, which passed for a save. When it returned, it took its note back | [Defined](bugs/undecidable-moves.md), as 110002836: the oracle also requires the note on the new file |
 | `FILES` 414016081 | An excluded file was shared again on a new volume, by a device whose clock was behind. When that volume was removed, the exclusion seemed later, so only the first host listed the tag as missing | Fixed: the edge orders the two. `ReaddedVolumeTest.fileThatWasSharedAgainIsListedAsMissingThoughItsExclusionHasALaterTimestamp` |
 | `DISKS` 424014766 | A commit's snapshot read a damaged row for the tree's digest, which ended the apply thread | Fixed: the commit reads it, and rebuilds the index. `IndexDamageTest.noDamageOfAReplacedFingerprintEndsTheApplyThread` |
-| `FILES` 414018663 | While a directory's host was reinstalled, its backup got a provisional edge. The only sampled file had been saved since the backup, so the returning directory passed for a new one of that name, and the edge stayed until the sample changed | Open: both directories show the tag. `RestoredVolumeTest.restoringAVolumeSeparatesADirectoryWithASavedFileFromItsCopy` is an expected failure. The other files of the subdirectory could decide it |
+| `FILES` 414018663 | While a directory's host was reinstalled, its backup got a provisional edge. The only sampled file had been saved since the backup, so the returning directory passed for a new one of that name, and the edge stayed until the sample changed | Fixed: the siblings of each sampled file count too. `RestoredVolumeTest.restoringAVolumeSeparatesADirectoryWithASavedFileFromItsCopy` |
 | `CLOCKS` 910072 | A copy was as old as the skew between two clocks | Fixed: the arrival of the deletion confirms the skew. `ArrivalEvidenceTest.copyThatIsAsOldAsTheClockSkewGetsNoTag` |
 | `FILES` 410003418; `DISKS` 510001086 | A directory moved into its backup | [Defined](bugs/undecidable-moves.md). The oracle excuses only the first, whose backup has the directory's name |
 | `FILES` 411000406 | Without birth times, a scanned copy replaced its directory, and a file in it was rotated | [Defined](bugs/undecidable-moves.md). The oracle does not excuse it |

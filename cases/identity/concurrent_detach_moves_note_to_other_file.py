@@ -8,7 +8,6 @@ before the detachment.
 Cause: AnnotationWriter stores an edit in the record of the component's winner, and names the edited member only in
 `origin:note`. Only Detachment reads that, so nothing moves an edit that arrives after the edge was rejected.
 """
-# Expected failure: the note that the laptop saved on
 
 import shutil
 

@@ -8,7 +8,6 @@ Cause: Matches.drainEdges writes one edge per component and candidate, from the 
 deleted original, and not the file that moved, so the detachment rejects no edge of the new ID. Edges.canConnect then
 refuses to connect the detached ID to it.
 """
-# Expected failure: the detachment was undone
 
 import shutil
 

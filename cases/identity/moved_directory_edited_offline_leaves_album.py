@@ -8,7 +8,6 @@ as missing. With --control the laptop syncs before the saves.
 Cause: DirectoryMatcher compares the sample only with the present names and sizes below a candidate, although the
 histories of its files still hold those with which they arrived.
 """
-# Expected failure: the album lacks the moved directory
 
 import shutil
 

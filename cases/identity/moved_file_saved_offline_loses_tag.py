@@ -7,7 +7,6 @@ then saved five times. After the sync the file has no tag, which stays listed as
 Cause: ContentMatcher compares the deleted file with the retained revisions of a candidate. A disk entry retains four
 (RecordState.MAX_DISK_ENTRY_HISTORY), so five saves, renames or touches drop the revision with which it arrived.
 """
-# Expected failure: the moved file has no tag
 
 import shutil
 

@@ -7,7 +7,6 @@ listed as missing. --control omits the rename.
 Cause: PathMatcher runs only once the deleted entry is annotated, and then looks for the entry that has the path now.
 Five further saves of the new file, or its move to another volume, have the same result.
 """
-# Expected failure: the saved file has no tag
 
 from core_support import IS_CONTROL, create_volume, pause_sync
 from household import run_case, start_household, wait_for_convergence, wait_until

@@ -6,6 +6,8 @@
 
 **Cause.** `ContentMatcher` compares the deleted file with the retained revisions of a candidate, and a disk entry retains four.
 
-**Fix:** open.
+**Fix.** `ContentMatcher` also reads the superseded rows of a candidate whose creation has left its history.
+
+**Still open.** A compaction of the laptop's index before the sync removes those rows, as it [hides a save before a move](compaction-hides-save-before-move.md). Retaining each entry's first revision would change the state that replicas of 0.4.0 compute from the same changes, and was not tried.
 
 **Test.** `cases/identity/moved_file_saved_offline_loses_tag.py`.

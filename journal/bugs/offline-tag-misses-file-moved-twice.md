@@ -6,6 +6,6 @@
 
 **Cause.** Only annotated entries are sources of a match, and only live ones are candidates. The ID between the two moves is neither.
 
-**Fix:** open.
+**Fix:** open, and not tried. The ID between the moves would have to become a candidate although it is deleted. Its bare tombstone names no volume, so the index of candidates, every veto and `Source` would have to read its superseded rows.
 
 **Test.** `cases/identity/offline_tag_misses_file_moved_twice.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `PathMatcher` runs only once the deleted entry is annotated, and then looks for the entry that has the path now.
 
-**Fix:** open.
+**Fix.** If the path has no replacement and the tombstone is bare, `PathMatcher` looks among the files that were renamed away from that position for one that was created there within 10 s after the deletion.
+
+**Still open.** The other two variants. A replacement that has moved to another volume is an [ID between two moves](offline-tag-misses-file-moved-twice.md).
 
 **Test.** `cases/identity/offline_tag_misses_replaced_and_renamed_file.py`.

@@ -6,7 +6,6 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
-import hometree.testing.KnownIssues;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.identity.Component;
 import java.time.Duration;
@@ -220,9 +219,7 @@ class RestoredVolumeTest extends IdentityTestBase {
     runScript("echo saved >> b/year/day/one");
     restoreBackupVolume();
 
-    assertThat(listTaggedPaths(laptop, "kept")).contains("b/year");
-    KnownIssues.expectFailure(
-        "a/year", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/year"));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/year");
   }
 
   private void removeBackupVolume() {

@@ -98,29 +98,38 @@ public final class AnnotationWriter {
    * those with the same body as one of them; other leaves stay as conflicts.
    */
   public void supersedeLeaves(String field, Body body, Collection<Id> parents) {
-    writeRevision(field, body, parents, entry);
+    writeRevision(field, body, parents, entry, findClientTimestamp(field));
   }
 
   /** As {@link #supersedeLeaves}, with the field, body and origin of {@code leaf}. */
   public void keepLeaf(Revision leaf, Collection<Id> parents) {
+    repeatEdit(leaf, parents, findClientTimestamp(leaf.key().field()));
+  }
+
+  /** As {@link #keepLeaf}. With a {@code timestamp}, the revision loses to later leaves. */
+  void repeatEdit(Revision leaf, Collection<Id> parents, @Nullable Long timestamp) {
     Id origin = EditOrigins.findOrigin(transaction.getSnapshot(), component, leaf);
     String field = leaf.key().field();
-    writeRevision(field, leaf.body(), parents, origin);
+    Id revision = writeRevision(field, leaf.body(), parents, origin, timestamp);
     ContentBinding binding = ContentBinding.findBinding(transaction.getSnapshot(), leaf);
     if (binding != null) {
-      binding.writeTo(transaction, readLeaves(field).getFirst());
+      binding.writeTo(
+          transaction,
+          readLeaves(field).stream()
+              .filter(written -> written.id().equals(revision))
+              .findAny()
+              .orElseThrow());
     }
   }
 
-  private void writeRevision(String field, Body body, Collection<Id> parents, Id origin) {
+  private Id writeRevision(
+      String field, Body body, Collection<Id> parents, Id origin, @Nullable Long timestamp) {
     List<Revision> leaves = readLeaves(field);
     if (needsAnchor && !body.deleted()) {
       writeAnchor();
     }
-    Long timestamp = findClientTimestamp(field);
     if (leaves.isEmpty()) {
-      putRevision(new RecordKey(entry, field), body, List.of(), timestamp);
-      return;
+      return putRevision(new RecordKey(entry, field), body, List.of(), timestamp);
     }
     Revision winner = leaves.getFirst();
     List<Revision> superseded =
@@ -132,14 +141,18 @@ public final class AnnotationWriter {
             .toList();
     List<Revision> foreign =
         superseded.stream().filter(leaf -> !leaf.key().equals(winner.key())).toList();
-    if (!foreign.isEmpty()) {
-      // A replica that had a marker without these would show an older value, or none.
-      transaction.addDependency(winner.id());
+    // A replica that had a marker without its dependencies would show an older value, or none.
+    // One that had an origin without them could take the edit for a misplaced one.
+    if (!foreign.isEmpty() || !origin.equals(winner.key().subject())) {
       component.listEdgeRevisions().forEach(transaction::addDependency);
+    }
+    if (!foreign.isEmpty()) {
+      transaction.addDependency(winner.id());
       writeMarkers(transaction, foreign);
     }
     Id revision = putRevision(winner.key(), body, superseded, timestamp);
     EditOrigins.writeOrigin(transaction, winner.key(), revision, origin);
+    return revision;
   }
 
   /**

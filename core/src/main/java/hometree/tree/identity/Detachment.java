@@ -103,6 +103,7 @@ public final class Detachment {
         keptByPart.put(part, keptBodies);
         dropped.addAll(listDroppedLeaves(annotation, keptBodies, part));
       }
+      annotation.leaves().forEach(leaf -> EditOrigins.markAssigned(transaction, leaf));
       keptByPart.forEach(
           (part, keptBodies) -> copyValues(transaction, annotation, keptBodies, part, dropped));
       droppedLeaves.addAll(dropped);

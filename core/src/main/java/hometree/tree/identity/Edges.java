@@ -26,6 +26,9 @@ public final class Edges {
   /** The value of the target's half of a provisional edge, and of both halves of a withdrawal. */
   private static final byte[] PROVISIONAL_DATA = {1};
 
+  /** The size of a rejection that follows {@link EditOrigins#markAssigned}; 0 before 0.5.0. */
+  static final long MARKING_REJECTION_SIZE = 1;
+
   /** An entry, with the size and mtime that it had when it was matched. */
   public record Endpoint(Id id, long size, long modifiedMillis) {
     private Body createHalf(byte[] data, Id revision) {
@@ -75,6 +78,28 @@ public final class Edges {
         source.createHalf(PROVISIONAL_DATA, sourceRevision));
   }
 
+  /**
+   * Replaces the provisional edge from {@code formerSource} to {@code target} with one from {@code
+   * source}, if they are still in one component. That component keeps its members.
+   */
+  public static void replaceSource(
+      Transaction transaction,
+      Id formerSource,
+      Endpoint source,
+      Id sourceRevision,
+      Endpoint target) {
+    Component component = Component.of(transaction.getSnapshot(), target.id());
+    if (component.containsMember(source.id())
+        && component.listNeighbors(target.id()).equals(List.of(formerSource))
+        && transaction.findState(createKey(target.id(), source.id())) == null) {
+      transaction.putResolved(
+          createKey(source.id(), target.id()), target.createHalf(new byte[0], Id.NONE));
+      transaction.putResolved(
+          createKey(target.id(), source.id()), source.createHalf(PROVISIONAL_DATA, sourceRevision));
+      withdrawEdge(transaction, formerSource, target.id());
+    }
+  }
+
   /** Returns {@code entry} as it was when it got its provisional edge to {@code neighbor}. */
   public static Endpoint readEndpoint(ReplicaSnapshot snapshot, Id entry, Id neighbor) {
     Body half = Objects.requireNonNull(snapshot.findWinner(createKey(neighbor, entry))).body();
@@ -97,6 +122,11 @@ public final class Edges {
     transaction.putResolved(createKey(first, second), firstHalf);
     transaction.putResolved(createKey(second, first), secondHalf);
     return true;
+  }
+
+  public static boolean isProvisionalEdge(ReplicaSnapshot snapshot, Id source, Id target) {
+    RecordState half = snapshot.findState(createKey(target, source));
+    return half != null && isProvisional(half.leaves());
   }
 
   /** Removes the edge from {@code source} to {@code target} if it is still provisional. */
@@ -130,8 +160,8 @@ public final class Edges {
 
   /** Removes an edge, and keeps every scanner from connecting the two components again. */
   public static void rejectEdge(Transaction transaction, Id first, Id second) {
-    transaction.putResolved(createKey(first, second), createBody(second).asDeleted());
-    transaction.putResolved(createKey(second, first), createBody(first).asDeleted());
+    transaction.putResolved(createKey(first, second), createRejection(second));
+    transaction.putResolved(createKey(second, first), createRejection(first));
   }
 
   /** Returns the entry to which an alias redirects {@code id}, or null. */
@@ -166,6 +196,12 @@ public final class Edges {
 
   private static boolean hasProvisionalData(Revision leaf) {
     return leaf.body().data().length > 0;
+  }
+
+  private static Body createRejection(Id neighbor) {
+    return new Endpoint(neighbor, MARKING_REJECTION_SIZE, 0)
+        .createHalf(new byte[0], Id.NONE)
+        .asDeleted();
   }
 
   private static Body createProvisionalBody(Id neighbor) {

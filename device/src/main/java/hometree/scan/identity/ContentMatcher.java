@@ -112,9 +112,7 @@ final class ContentMatcher {
 
   /** A source that has only a history must not displace one that has a value. */
   private List<Source> selectAnnotated(List<Source> matching) {
-    return matching.stream()
-        .filter(source -> Component.of(context.snapshot(), source.id()).isAnnotated())
-        .toList();
+    return matching.stream().filter(source -> matches.getComponent(source).isAnnotated()).toList();
   }
 
   /** Must be called for each source before the first candidate is matched. */
@@ -173,7 +171,13 @@ final class ContentMatcher {
           .toList();
     }
     Map<Id, Source> matching = new TreeMap<>();
-    for (Revision revision : candidate.history().listLiveRevisions()) {
+    EntryHistory history =
+        candidate.history().isCreationRetained()
+            ? candidate.history()
+            : WriteTimes.correctTimestamps(
+                context.snapshot(),
+                EntryHistory.readWithRows(context.snapshot().getTable(), candidate.row()));
+    for (Revision revision : history.listLiveRevisions()) {
       Body body = revision.body();
       FileName name = new FileName(body.data());
       List<FileName> key =
@@ -183,7 +187,7 @@ final class ContentMatcher {
       sources
           .streamByNames(
               key, body.modifiedMillis(), hasCurrentContent(candidate, body) ? digest : null)
-          .filter(source -> hasSameContent(source, candidate, revision, digest))
+          .filter(source -> hasSameContent(source, candidate, history, revision, digest))
           .limit(MAX_SOURCES_PER_CANDIDATE)
           .forEach(source -> matching.put(source.id(), source));
     }
@@ -191,7 +195,11 @@ final class ContentMatcher {
   }
 
   private boolean hasSameContent(
-      Source source, Candidate candidate, Revision revision, @Nullable String digest) {
+      Source source,
+      Candidate candidate,
+      EntryHistory history,
+      Revision revision,
+      @Nullable String digest) {
     Body body = revision.body();
     boolean hasSameTime = source.hasModifiedMillis(body.modifiedMillis());
     boolean isCurrentContent = hasCurrentContent(candidate, body);
@@ -199,8 +207,7 @@ final class ContentMatcher {
       return body.size() == size
           && hasSameTime
           && (isCurrentContent
-              || candidate
-                  .history()
+              || history
                   .streamLiveRevisionsSince(computeEarliestMoveMillis(source))
                   .anyMatch(revision::equals));
     }
@@ -228,11 +235,14 @@ final class ContentMatcher {
    */
   private long computeEarliestMoveMillis(Source source) {
     Revision digest = context.snapshot().findWinner(new RecordKey(source.id(), Fields.SHA256));
-    long lastReadMillis =
-        digest == null ? Long.MIN_VALUE : Math.min(digest.timestamp(), source.deletionMillis());
+    long lastSeenMillis =
+        Math.max(digest == null ? Long.MIN_VALUE : digest.timestamp(), findLastSeenMillis(source));
+    if (lastSeenMillis == Long.MIN_VALUE) {
+      return lastSeenMillis;
+    }
+    long leadMillis = Math.max(0, context.getSkewMillis(source.history().revisions().getFirst()));
     long lagMillis = Math.max(0, source.localDeletionMillis() - source.deletionMillis());
-    return Math.max(lastReadMillis, Math.min(findLastSeenMillis(source), source.deletionMillis()))
-        + lagMillis;
+    return Math.min(lastSeenMillis - leadMillis, source.deletionMillis()) + lagMillis;
   }
 
   /** Returns a time at which {@code source} still existed, or {@code Long.MIN_VALUE}. */

@@ -438,6 +438,11 @@ final class DirectoryMatcher {
       long latestArrivalMillis,
       long deletionArrivalMillis) {
     boolean hasSameName = candidate.getName().equals(source.path().getName());
+    if (hasSameName
+        && !source.hasCoexistedWith(candidate)
+        && hadMostFiles(source, candidate, files)) {
+      return true;
+    }
     int presentCount = 0;
     int sameTimeCount = 0;
     int recentCount = 0;
@@ -492,6 +497,27 @@ final class DirectoryMatcher {
     return (presentCount * 2 > candidateCount
             && (files.size() > 1 || files.getFirst().names().size() == 1))
         || hasEarlierSample(source, candidate, candidateCount);
+  }
+
+  /**
+   * Returns whether {@code candidate} had most of {@code files}, with their sizes and mtimes, at or
+   * after the deletion of {@code source}. They may have been saved before that deletion arrived.
+   */
+  private boolean hadMostFiles(Source source, Candidate candidate, List<SampledFile> files) {
+    long presentCount =
+        files.stream()
+            .filter(file -> {
+              int row = children.findDescendant(candidate.row(), listNames(file));
+              return row != NONE
+                  && EntryHistory.readWithRows(snapshot.getTable(), row)
+                      .streamLiveRevisionsSince(source.localDeletionMillis())
+                      .map(Revision::body)
+                      .anyMatch(body ->
+                          body.size() == file.size()
+                              && body.modifiedMillis() == file.modifiedMillis());
+            })
+            .count();
+    return presentCount * 2 > files.size();
   }
 
   /**

@@ -35,8 +35,7 @@ final class DuplicateMembers {
    * Returns whether {@code candidate} likelier stems from a duplicate that outlived {@code source},
    * and that has a value which a removal on {@code source} would override.
    */
-  boolean hasLikelierOrigin(Source source, Candidate candidate) {
-    Component component = Component.of(snapshot, source.id());
+  boolean hasLikelierOrigin(Component component, Source source, Candidate candidate) {
     return component.hasRemoval()
         && MatchVetoes.isWrittenAfterDeletion(
             context, source, candidate, DirectoryMatcher.MAX_SCAN_DELAY_MILLIS)

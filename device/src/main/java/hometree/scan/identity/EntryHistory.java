@@ -44,8 +44,17 @@ public record EntryHistory(List<Revision> revisions) {
    * #MOVE_WINDOW_MILLIS} of the winner. Their rows remain until a compaction.
    */
   public static EntryHistory readWithRecentRows(RecordTable table, int currentRow) {
+    return readWithRows(
+        table, currentRow, table.readWinner(currentRow).timestamp() - MOVE_WINDOW_MILLIS);
+  }
+
+  /** As {@link #readWithRecentRows}, with revisions of any age. */
+  static EntryHistory readWithRows(RecordTable table, int currentRow) {
+    return readWithRows(table, currentRow, Long.MIN_VALUE);
+  }
+
+  private static EntryHistory readWithRows(RecordTable table, int currentRow, long startMillis) {
     List<Revision> revisions = new ArrayList<>(readFrom(table, currentRow).revisions());
-    long startMillis = revisions.getFirst().timestamp() - MOVE_WINDOW_MILLIS;
     for (int row = table.getPreviousRow(currentRow);
         row != RecordTable.NONE && revisions.getLast().timestamp() >= startMillis;
         row = table.getPreviousRow(row)) {

@@ -15,6 +15,7 @@ import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
 import hometree.tree.identity.Edges;
+import hometree.tree.identity.MisplacedEdits;
 import hometree.tree.identity.PinnedDirectories;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -88,6 +89,10 @@ final class MatchRound {
         }
         matches.drainEdges(edits);
         new ProvisionalEdges(context, edits).reviewEdges(component);
+        if (MisplacedEdits.hasMisplacedEdit(snapshot, component)) {
+          Id member = snapshot.getTable().getRecordId(record);
+          edits.accept(transaction -> MisplacedEdits.moveEdits(transaction, member));
+        }
         // Also without annotations: a device that has not seen their removal writes no sample.
         component.streamMemberRows().sorted().forEach(this::updateSample);
       }

@@ -12,6 +12,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.Matches.Evidence;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
@@ -19,6 +20,7 @@ import hometree.tree.identity.Exclusions;
 import hometree.tree.identity.PinnedDirectories;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Rules out the matches between entries that a person's edits have told apart. */
 final class MatchVetoes {
@@ -87,8 +89,9 @@ final class MatchVetoes {
    * Returns whether {@code candidate} likelier stems from a copy that was detached from {@code
    * source}.
    */
-  static boolean yieldsToDetachedCopy(MatchContext context, Source source, Candidate candidate) {
-    return Component.of(context.snapshot(), source.id()).listRejectedEdges().stream()
+  static boolean yieldsToDetachedCopy(
+      MatchContext context, Component component, Source source, Candidate candidate) {
+    return component.listRejectedEdges().stream()
         .anyMatch(rejection -> isOutlivedByDetachedCopy(context, source, candidate, rejection));
   }
 
@@ -152,8 +155,25 @@ final class MatchVetoes {
         && (sourceMillis <= rejection.timestamp()
             // While the copy exists, only source is known to have left its path.
             || (deletionMillis != null
-                && isWrittenAfterDeletion(
-                    context, source, candidate, EntryHistory.MOVE_WINDOW_MILLIS)));
+                && (hasCloserPath(context, anchor, source, candidate)
+                    || isWrittenAfterDeletion(
+                        context, source, candidate, EntryHistory.MOVE_WINDOW_MILLIS))));
+  }
+
+  /** Returns whether only {@code copy} had the name and the directory name of {@code candidate}. */
+  private static boolean hasCloserPath(
+      MatchContext context, Anchor copy, Source source, Candidate candidate) {
+    Anchor target = Anchor.describeEntry(context.snapshot(), candidate.getId());
+    VolumePath path = target == null ? null : Source.parsePath(target.getPath());
+    return path != null
+        && hasSameLastNames(path, Source.parsePath(copy.getPath()))
+        && !hasSameLastNames(path, source.path());
+  }
+
+  private static boolean hasSameLastNames(VolumePath path, @Nullable VolumePath other) {
+    return other != null
+        && path.getName().equals(other.getName())
+        && path.getParent().getName().equals(other.getParent().getName());
   }
 
   /**

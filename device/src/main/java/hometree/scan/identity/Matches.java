@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the matches of one round, and selects those that become edges. */
 final class Matches {
@@ -48,12 +49,19 @@ final class Matches {
           .thenComparing(Match::evidence)
           .thenComparing(match -> match.candidate().getId());
 
+  /** A detachment of the member that has moved must find the edge to the target on its side. */
+  private static final Comparator<List<Match>> LAST_DELETED_FIRST =
+      Comparator.comparingLong(
+              (List<Match> matches) -> matches.getFirst().source().localDeletionMillis())
+          .reversed();
+
   private final MatchContext context;
   private final Map<Id, List<Match>> matchesBySource = new TreeMap<>();
   private final Map<Id, List<Match>> detachedMatchesByCandidate = new TreeMap<>();
   private final MembersBySize membersBySize;
   private final DuplicateMembers duplicates;
   private int pendingCount;
+  private @Nullable Component lastComponent;
 
   Matches(MatchContext context, ChangeTracker tracker) {
     this.context = context;
@@ -66,8 +74,17 @@ final class Matches {
    * source}.
    */
   boolean hasLikelierOrigin(Source source, Candidate candidate) {
-    return MatchVetoes.yieldsToDetachedCopy(context, source, candidate)
-        || duplicates.hasLikelierOrigin(source, candidate);
+    Component component = getComponent(source);
+    return MatchVetoes.yieldsToDetachedCopy(context, component, source, candidate)
+        || duplicates.hasLikelierOrigin(component, source, candidate);
+  }
+
+  /** The sources that match one candidate are mostly the members of one component. */
+  Component getComponent(Source source) {
+    if (lastComponent == null || !lastComponent.containsMember(source.id())) {
+      lastComponent = Component.of(context.snapshot(), source.id());
+    }
+    return lastComponent;
   }
 
   void addMatch(Source source, Candidate candidate, Evidence evidence) {
@@ -95,12 +112,21 @@ final class Matches {
     ReplicaSnapshot snapshot = context.snapshot();
     Set<List<Id>> connectedPairs = new HashSet<>();
     List<Consumer<Transaction>> edges = new ArrayList<>();
-    matchesBySource.forEach((source, matches) -> {
+    for (List<Match> matches :
+        matchesBySource.values().stream().sorted(LAST_DELETED_FIRST).toList()) {
+      Id source = matches.getFirst().source().id();
       Component component = Component.of(snapshot, source);
       for (Match match : matches) {
         Id candidate = match.candidate().getId();
-        if (!component.containsMember(candidate)
-            && isAdmissible(component, match)
+        if (component.containsMember(candidate)) {
+          Consumer<Transaction> replacement =
+              ProvisionalEdges.findSourceReplacement(
+                  context, component, match.source(), match.candidate());
+          if (replacement != null
+              && connectedPairs.add(List.of(component.listMembers().getFirst(), candidate))) {
+            edges.add(replacement);
+          }
+        } else if (isAdmissible(component, match)
             && Edges.canConnect(snapshot, source, candidate)
             && connectedPairs.add(List.of(component.listMembers().getFirst(), candidate))) {
           Consumer<Transaction> edge =
@@ -112,7 +138,7 @@ final class Matches {
           edges.add(component.hasRejectedEdge() ? guardEdge(edge, component, match) : edge);
         }
       }
-    });
+    }
     matchesBySource.clear();
     pendingCount = 0;
     edges.forEach(edits);

@@ -18,6 +18,7 @@ import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -92,6 +93,9 @@ final class PathMatcher {
     if (replacement == null && !observedNames.isEmpty() && !isPathObserved) {
       replacement = findReplacementAt(source, observedNames, source.getWinnerMillis());
     }
+    if (replacement == null) {
+      replacement = findRenamedReplacement(source);
+    }
     if (replacement == null && isPathTakenMuchLater(source)) {
       // The mtime of a still later file at the path could date it to the deletion.
       refusals.addRefusalOfAll(source);
@@ -123,6 +127,37 @@ final class PathMatcher {
             || !hasReappeared(source)
         ? replacement
         : null;
+  }
+
+  /**
+   * Returns the file that was created at the position of {@code source} as its save, and renamed
+   * before the first annotation of {@code source} arrived. Only then is the tombstone bare.
+   */
+  private @Nullable Candidate findRenamedReplacement(Source source) {
+    RecordTable table = snapshot.getTable();
+    Revision deletion = source.history().revisions().getFirst();
+    Revision last =
+        deletion.body().isCompactTombstone()
+            ? EntryHistory.findLastObservation(table, source.row())
+            : null;
+    if (last == null) {
+      return null;
+    }
+    EntryHistory vacated = new EntryHistory(List.of(last));
+    return tracker
+        .streamRenamesFrom(snapshot, last.body().parent(), last.body().data())
+        .map(rename -> context.findCandidate(snapshot.findRow(rename.key()), RecordType.FILE))
+        .filter(Objects::nonNull)
+        .filter(candidate -> {
+          EntryHistory history = EntryHistory.readWithRows(table, candidate.row());
+          Revision creation = history.revisions().getLast();
+          return history.isCreationRetained()
+              && vacated.isAtCurrentPosition(creation.body())
+              && EntryHistory.isLaterInStream(creation, deletion)
+              && Math.abs(creation.timestamp() - deletion.timestamp()) <= SAVE_WINDOW_MILLIS;
+        })
+        .min(Comparator.comparing(Candidate::getId))
+        .orElse(null);
   }
 
   private boolean isPathTakenMuchLater(Source source) {

@@ -16,6 +16,7 @@ import hometree.tree.identity.Edges;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Withdraws the edges that later evidence refutes: the source is back with its volume, or the
@@ -28,16 +29,62 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
       MatchContext context, Component component, Source source, Matches.Evidence evidence) {
     return MatchVetoes.isByLikeness(evidence)
         && (context.roles().retirementMillis().containsKey(source.volume())
-            || component.hasRejectedEdge());
+            || component.hasRejectedEdge()
+            // The target may be the first half of a move of another member.
+            || (!context.snapshot().isLive(source.row())
+                && !component.listLiveMembers().isEmpty()));
+  }
+
+  /**
+   * Returns the edit that connects {@code target} to {@code source}, which has moved there, instead
+   * of to a member that was deleted before {@code target} appeared; null if there is no such edge.
+   * A concurrent detachment of {@code source} then takes {@code target} along.
+   */
+  static @Nullable Consumer<Transaction> findSourceReplacement(
+      MatchContext context, Component component, Source source, Candidate target) {
+    long appearanceMillis = target.localRecordMillis();
+    if (context.snapshot().isLive(source.row())
+        || context.computeLocalMillis(source.history().revisions().getLast()) >= appearanceMillis
+        || source.localDeletionMillis() < appearanceMillis - EntryHistory.MOVE_WINDOW_MILLIS
+        || source.hasCoexistedWith(target)) {
+      return null;
+    }
+    List<Id> neighbors = component.listNeighbors(target.getId());
+    if (neighbors.size() != 1
+        || neighbors.contains(source.id())
+        || !Edges.isProvisionalEdge(context.snapshot(), neighbors.getFirst(), target.getId())) {
+      return null;
+    }
+    Source former =
+        Source.findSource(context, context.snapshot().getTable().findRecord(neighbors.getFirst()));
+    return former != null
+            && former.localDeletionMillis() < appearanceMillis
+            && former.localDeletionMillis() < source.localDeletionMillis()
+        ? transaction ->
+            Edges.replaceSource(
+                transaction,
+                former.id(),
+                createEndpoint(source),
+                source.history().revisions().getFirst().id(),
+                createEndpoint(target))
+        : null;
   }
 
   static void connectEntries(Transaction transaction, Source source, Candidate target) {
-    Body body = target.getWinner().body();
     Edges.connectProvisionally(
         transaction,
-        new Edges.Endpoint(source.id(), source.size(), source.modifiedMillis()),
+        createEndpoint(source),
         source.history().revisions().getFirst().id(),
-        new Edges.Endpoint(target.getId(), body.size(), body.modifiedMillis()));
+        createEndpoint(target));
+  }
+
+  private static Edges.Endpoint createEndpoint(Source source) {
+    return new Edges.Endpoint(source.id(), source.size(), source.modifiedMillis());
+  }
+
+  private static Edges.Endpoint createEndpoint(Candidate target) {
+    Body body = target.getWinner().body();
+    return new Edges.Endpoint(target.getId(), body.size(), body.modifiedMillis());
   }
 
   void reviewEdges(Component component) {
@@ -65,7 +112,9 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
       Id target = half.key().subject();
       if (((isBackWithVolume(source, half.body().contentVersion(), target)
                   && !isSavedSinceMatch(component, source, target))
-              || (component.listLiveMembers().size() == 1 && isMovedCopy(source, target)))
+              || (component.hasRejectedEdge()
+                  && component.listLiveMembers().size() == 1
+                  && isMovedCopy(source, target)))
           && !component.hasEditAcrossEdge(source, target)) {
         edits.accept(transaction -> {
           if (!Component.of(transaction.getSnapshot(), source).hasEditAcrossEdge(source, target)) {
@@ -118,7 +167,11 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
                         file.size() == own.size()
                             && file.modifiedMillis() == own.modifiedMillis()));
     return files.isEmpty()
-        || Stream.concat(files.stream(), renamedFiles)
+        || Stream.of(
+                files.stream(),
+                renamedFiles,
+                files.stream().flatMap(file -> streamSiblings(children, target, file)))
+            .flatMap(stream -> stream)
             .anyMatch(file -> {
               int row =
                   children.findDescendant(
@@ -129,6 +182,28 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
                       : context.disks().readStatus(table.getRecordId(table.getRecord(row)));
               return status != null && status.size() == file.size();
             });
+  }
+
+  /** A sample has one file of each subdirectory, which may be the one that was saved. */
+  private Stream<DirectorySample.SampledFile> streamSiblings(
+      ChildIndex children, Id directory, DirectorySample.SampledFile file) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    List<byte[]> parentNames = file.names().subList(0, Math.max(0, file.names().size() - 1));
+    int row =
+        children.findDescendant(
+            snapshot.findRow(RecordKey.ofEntity(directory)),
+            parentNames.stream().map(FileName::new).toList());
+    return row == RecordTable.NONE
+        ? Stream.empty()
+        : DirectorySample.sampleDirectory(
+                snapshot, snapshot.getTable().readWinner(row).key().subject())
+            .files()
+            .stream()
+            .map(sibling ->
+                new DirectorySample.SampledFile(
+                    Stream.concat(parentNames.stream(), sibling.names().stream()).toList(),
+                    sibling.size(),
+                    sibling.modifiedMillis()));
   }
 
   /** A file that was saved while it had the annotations is their next version, and no copy. */
