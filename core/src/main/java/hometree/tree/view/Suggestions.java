@@ -9,8 +9,8 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Sha256;
 import hometree.tree.MissingQuery;
-import hometree.tree.Suggestion.Evidence;
 import hometree.tree.Suggestion;
+import hometree.tree.Suggestion.Evidence;
 import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.Fingerprint;
@@ -181,7 +181,13 @@ final class Suggestions {
       if (isUnambiguous(Objects.requireNonNull(subjectsByRow.get(row)), matches)) {
         Match best = matches.getFirst();
         long[] path = Objects.requireNonNull(findPath(best.row()));
-        long[] keys = computeKeys(table.getType(best.row()), hashText(findDigest(best.row())), hashMetadata(best.row()), path, path);
+        long[] keys =
+            computeKeys(
+                table.getType(best.row()),
+                hashText(findDigest(best.row())),
+                hashMetadata(best.row()),
+                path,
+                path);
         bestKeysByRow.put(row, Arrays.copyOf(keys, best.rank() + 1));
         if (table.getSize(best.row()) > 0) {
           sizes.add(table.getSize(best.row()));
@@ -192,7 +198,10 @@ final class Suggestions {
     bestKeysByRow.values().forEach(keys -> Arrays.stream(keys).forEach(uncontestedKeys::add));
     if (!uncontestedKeys.isEmpty()) {
       findMissing
-          .apply(anchor -> sizes.contains(anchor.getSize()) || nameHashes.contains(Names.computeHash(Names.foldText(Names.decodeName(anchor.getName())))))
+          .apply(anchor ->
+              sizes.contains(anchor.getSize())
+                  || nameHashes.contains(
+                      Names.computeHash(Names.foldText(Names.decodeName(anchor.getName())))))
           .filter(other -> !subjectsByRow.containsKey(other.row()))
           .forEach(other -> Arrays.stream(computeKeys(other)).forEach(uncontestedKeys::remove));
     }
