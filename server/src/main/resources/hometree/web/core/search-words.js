@@ -9,6 +9,9 @@ const TERM =
   /^(-?#|-)[\p{L}\p{N}][\p{L}\p{M}\p{N}_-]*$|^-?"[^"]+"$|^-?(?!match|show|clutter)[a-z]+:("[^"]+"|[^"()]*[^"()<>=.,])$/iu;
 /** The next word may be the unit or the rest of its value. */
 const OPEN_RANGE = /^-?(size|taken|modified):/i;
+/** A value with spaces, or a word that the device either reads as an operator or refuses. */
+const PHRASE_IN_TERMS =
+  /[:,]['‘’“”„«»]|\d stars?\b|\b(without|except)\b|\b(before|after|since|until|till|through|to|between) \d/i;
 const LABEL_BEFORE_TOKEN = /(?<!\S)(tag|device|volume):[^"\s]+\s+[\p{L}\p{N}]+(?!\S)/iu;
 /** The device also searches for such a text as one file name. */
 const FILE_NAME_END = /(?<!:\S*)\.\w+\s*$/;
@@ -101,7 +104,7 @@ function findOtherMeaning(text) {
  */
 function areTermsIndependent(tokens) {
   return (
-    !FILE_NAME_END.test(tokens.join(" ")) &&
+    ![FILE_NAME_END, PHRASE_IN_TERMS].some((pattern) => pattern.test(tokens.join(" "))) &&
     tokens.every(
       (token, index) =>
         isPlainWord(token) ||
