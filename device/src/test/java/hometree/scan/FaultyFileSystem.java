@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -51,6 +52,8 @@ public class FaultyFileSystem implements VolumeFileSystem {
 
     /** Mounts that are listed in addition to the real ones. */
     volatile Map<VolumePath, VolumeMount> additionalMounts = Map.of();
+
+    final AtomicInteger mountListingCount = new AtomicInteger();
 
     /** Whether each volume is an overlay without accessible layers. */
     volatile boolean isOverlay;
@@ -180,6 +183,7 @@ public class FaultyFileSystem implements VolumeFileSystem {
 
   @Override
   public Map<VolumePath, VolumeMount> listMounts() {
+    faults.mountListingCount.incrementAndGet();
     Map<VolumePath, VolumeMount> mounts = new LinkedHashMap<>(disk.listMounts());
     mounts.replaceAll((path, mount) ->
         new VolumeMount(mount.id(), faults.mountKinds.getOrDefault(path.toString(), mount.kind())));

@@ -85,11 +85,13 @@ class DirectorySizeCostTest extends ScanTestBase {
       Files.delete(disk.resolve("store/" + index));
     }
     AtomicInteger listingCount = countListings("store");
+    laptop.faults.mountListingCount.set(0);
 
     laptop.rescan();
 
     assertMatchesDisk(laptop);
     assertThat(listingCount).as("the crawl's listing and the search for renames").hasValue(2);
+    assertThat(laptop.faults.mountListingCount).hasValueLessThan(deletedCount / 4);
   }
 
   @Test

@@ -21,10 +21,9 @@ import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.TreeState;
 import hometree.tree.name.EntryNames;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -59,6 +58,9 @@ final class Suggestions {
 
   /** The last pair shares nothing, and is no rank. */
   private static final int RANK_COUNT = CONTENTS.size() * LOCATIONS.size() - 1;
+
+  /** The rank of a match by the name alone. */
+  private static final int NAME_RANK = RANK_COUNT - 1;
 
   private enum Content {
     DIGEST,
@@ -116,8 +118,11 @@ final class Suggestions {
   private final List<String> targetNames;
   private final long[] targetPath;
 
-  // Every key of a subject includes one of its names, its size and mtime, or its digest.
-  private final IntSet nameHashes = new IntOpenHashSet();
+  /** By stored name hash: how many keys of {@link #NAME_RANK} lack their second row. */
+  private final Int2IntOpenHashMap openNameKeyCounts = new Int2IntOpenHashMap();
+
+  // Every other key of a subject includes its last two names, its size and mtime, or its digest.
+  private final LongSet namePairs = new LongOpenHashSet();
   private final LongSet metadataHashes = new LongOpenHashSet();
   private final LongSet digestHashes = new LongOpenHashSet();
   private final LongSet sizesWithDigest = new LongOpenHashSet();
@@ -200,7 +205,7 @@ final class Suggestions {
       findMissing
           .apply(anchor ->
               sizes.contains(anchor.getSize())
-                  || nameHashes.contains(
+                  || openNameKeyCounts.containsKey(
                       Names.computeHash(Names.foldText(Names.decodeName(anchor.getName())))))
           .filter(other -> !subjectsByRow.containsKey(other.row()))
           .forEach(other -> Arrays.stream(computeKeys(other)).forEach(uncontestedKeys::remove));
@@ -216,8 +221,16 @@ final class Suggestions {
 
   private void addSubject(Subject subject) {
     subjectsByRow.put(subject.row(), subject);
-    nameHashes.add(Names.computeHash(splitFolded(subject.lastPath()).getLast()));
-    nameHashes.add(Names.computeHash(computePosition(subject).getLast()));
+    List<String> lastPath = splitFolded(subject.lastPath());
+    for (List<String> path : List.of(lastPath, computePosition(subject))) {
+      int nameHash = Names.computeHash(path.getLast());
+      openNameKeyCounts.addTo(nameHash, 0);
+      namePairs.add(mixHash(Names.computeHash(path.get(Math.max(0, path.size() - 2))), nameHash));
+    }
+    long[] keys = computeKeys(subject);
+    if (!firstRows.containsKey(keys[NAME_RANK])) {
+      openNameKeyCounts.addTo(Names.computeHash(lastPath.getLast()), 1);
+    }
     Anchor anchor = subject.anchor();
     if (anchor.getSize() > 0) {
       metadataHashes.add(hashMetadata(anchor.getSize(), anchor.getModifiedMillis()));
@@ -227,7 +240,7 @@ final class Suggestions {
       digestHashes.add(hashText(digest));
       sizesWithDigest.add(anchor.getSize());
     }
-    for (long key : computeKeys(subject)) {
+    for (long key : keys) {
       if (key != NO_KEY) {
         firstRows.put(key, NONE);
       }
@@ -238,21 +251,34 @@ final class Suggestions {
     RowColumns columns = state.getColumns();
     for (int row = 0; row < snapshot.getRowCount(); row++) {
       if (snapshot.isLive(row) && table.getType(row).isDiskEntry()) {
-        examineRow(row, columns.getNameHash(row));
+        examineRow(row, columns);
         samples.examineRow(row);
       }
     }
   }
 
-  private void examineRow(int row, int nameHash) {
+  private void examineRow(int row, RowColumns columns) {
     long size = table.getSize(row);
     long digest = sizesWithDigest.contains(size) ? hashText(findDigest(row)) : NO_KEY;
     long metadata = hashMetadata(row);
-    if (nameHashes.contains(nameHash)
+    if (mayMatchByNames(row, columns)
         || metadataHashes.contains(metadata)
         || digestHashes.contains(digest)) {
       addCandidate(row, digest, metadata);
     }
+  }
+
+  private boolean mayMatchByNames(int row, RowColumns columns) {
+    int nameHash = columns.getNameHash(row);
+    int openKeyCount = openNameKeyCounts.getOrDefault(nameHash, -1);
+    if (openKeyCount != 0) {
+      return openKeyCount > 0;
+    }
+    int parentRow = snapshot.findRow(table.getParentRecord(row));
+    return parentRow == NONE
+        || table.getType(parentRow) != RecordType.DIRECTORY
+        || !snapshot.isLive(parentRow)
+        || namePairs.contains(mixHash(columns.getNameHash(parentRow), nameHash));
   }
 
   private void addCandidate(int row, long digest, long metadata) {
@@ -270,8 +296,11 @@ final class Suggestions {
       int firstRow = firstRows.getOrDefault(key, row);
       if (firstRow == NONE) {
         firstRows.put(key, row);
-      } else if (firstRow != row) {
-        secondRows.putIfAbsent(key, row);
+      } else if (firstRow != row && !secondRows.containsKey(key)) {
+        secondRows.put(key, row);
+        if (key == keys[NAME_RANK]) {
+          openNameKeyCounts.addTo(state.getColumns().getNameHash(row), -1);
+        }
       }
     }
   }

@@ -53,6 +53,19 @@ class SuggestionsTest extends TreeFixture {
   }
 
   @Test
+  void namesakeInNamesakeDirectoryOutranksEarlierOnes() {
+    annotateAndDelete(createFile(createDirectory("Trip"), "a.jpg"));
+    createFile(createDirectory("x"), "a.jpg");
+    createFile(createDirectory("y"), "a.jpg");
+    Id directory = create(createBody(RecordType.DIRECTORY, createDirectory("z"), "TRIP"));
+    Id target = createFile(directory, "a.jpg");
+
+    assertThat(listSuggestions().getFirst())
+        .extracting(Suggestion::id, Suggestion::isUnambiguous)
+        .containsExactly(target, true);
+  }
+
+  @Test
   void twoMissingEntriesDoNotShareOneTarget() {
     Id first = createFile(createDirectory("x"), "a.jpg");
     Id second = createFile(createDirectory("y"), "a.jpg");

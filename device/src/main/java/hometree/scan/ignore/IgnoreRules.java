@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -169,6 +170,7 @@ public final class IgnoreRules {
   public final class DirectoryMatcher {
     private final VolumePath directory;
     private @Nullable IgnoreScope scope;
+    private @Nullable Set<VolumePath> mountPoints;
 
     private DirectoryMatcher(VolumePath directory) {
       this.directory = directory;
@@ -180,10 +182,19 @@ public final class IgnoreRules {
         if (scope == null) {
           scope = loadScope(directory);
         }
-        return IgnoreRules.this.isIgnored(scope, directory.resolve(name), isDirectory);
+        return IgnoreRules.this.isIgnored(
+            scope, directory.resolve(name), isDirectory, this::isListedMountPoint);
       } catch (IOException e) {
         return false;
       }
+    }
+
+    /** Reads the mount table once, because a batch of deletions asks for each directory. */
+    private boolean isListedMountPoint(VolumePath path) {
+      if (mountPoints == null) {
+        mountPoints = fileSystem.listMounts().keySet();
+      }
+      return mountPoints.contains(path);
     }
   }
 
@@ -293,18 +304,29 @@ public final class IgnoreRules {
 
   private boolean isIgnored(IgnoreScope scope, VolumePath path, boolean isDirectory)
       throws IOException {
+    return isIgnored(scope, path, isDirectory, _ -> true);
+  }
+
+  /** {@code mayBeMounted} decides for a directory whose status cannot be read. */
+  private boolean isIgnored(
+      IgnoreScope scope, VolumePath path, boolean isDirectory, Predicate<VolumePath> mayBeMounted)
+      throws IOException {
     try {
-      return scope.findReason(path.getName(), isDirectory, isDirectory && mayBeMountPoint(path))
+      return scope.findReason(
+              path.getName(), isDirectory, isDirectory && mayBeMountPoint(path, mayBeMounted))
           != null;
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     }
   }
 
-  private boolean mayBeMountPoint(VolumePath path) {
+  private boolean mayBeMountPoint(VolumePath path, Predicate<VolumePath> mayBeMounted) {
     FileStatus status = fileSystem.tryReadStatus(path);
+    if (status == null) {
+      return mayBeMounted.test(path);
+    }
     FileStatus parent = fileSystem.tryReadStatus(path.getParent());
-    return status == null || parent == null || status.mountId() != parent.mountId();
+    return parent == null || status.mountId() != parent.mountId();
   }
 
   private String readText(DirectoryTraits traits, VolumePath path) throws IOException {
