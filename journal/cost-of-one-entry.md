@@ -36,6 +36,7 @@ CPU-seconds of the device, one run each, without AOT caches and including compil
 | Refusing a pin of all photos | 3.2 | 0.2 |
 | `conflicts resolve`, among 100,000 | 10.3 | 0.7 |
 | `missing` with 100,000 entries, before the filter by the directory's name | Stopped at 160 | 72.4 |
+| Its first page of 10,000, with that filter; repeated twice | 11.0 | 7.1; 3.6 and 3.4 |
 | `conflicts`; `ls -R` of 100,000 files | | 7.6; 13.5 |
 
 | Allocated or stored bytes, from the tests | Before | After |
