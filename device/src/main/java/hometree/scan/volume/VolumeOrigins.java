@@ -3,6 +3,7 @@ package hometree.scan.volume;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
@@ -65,9 +66,10 @@ public final class VolumeOrigins {
   public static void tryRecordDiskSerial(Replica replica, Id volume, VolumeFileSystem fileSystem) {
     try {
       recordDiskSerial(replica, volume, fileSystem);
-    } catch (IOException e) {
+    } catch (IOException | HometreeException e) {
+      // A volume stays readable on a full state disk.
       LoggerFactory.getLogger(VolumeOrigins.class)
-          .debug("cannot read the disk serial of volume {}: {}", volume, e.toString());
+          .debug("cannot record the disk serial of volume {}: {}", volume, e.toString());
     }
   }
 
