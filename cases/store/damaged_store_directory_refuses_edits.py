@@ -42,6 +42,8 @@ def find_violation():
         body = {"edits": [{"id": laptop.stat_path(PATH)["id"], "set": {"note": "after"}}]}
         if not wait_until(lambda: laptop.send_request("POST", "edits", body)[0] == 200, 10):
             return f"the device refuses edits beside an intact copy: {laptop.send_request('POST', 'edits', body)}"
+        if not wait_until(lambda: "one copy of the store was damaged" in str(laptop.get_status()["errors"])):
+            return f"expected a warning about the damaged copy, got {laptop.get_status()['errors']}"
 
 
 run_case(find_violation)

@@ -3,5 +3,5 @@
 - **Found by** the independent test of the operator's tools.
 - **Symptom.** The folder could not be shared.
 - **Cause.** The page offers links to directories, and `exclude` refused them.
-- **Fix.** Such a link excludes its target if that is in the volume, and otherwise nothing, because links are not followed.
+- **Fix.** Such a link is skipped, because links are not followed. If its target would stay shared, the refusal names that. Excluding the target was tried first; the independent test of the fix found that it silently left out a ticked directory.
 - **Test.** `cases/volumes/unticked_symbolic_link_fails_first_run.py`.

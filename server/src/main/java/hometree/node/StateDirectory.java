@@ -33,7 +33,7 @@ public final class StateDirectory implements AutoCloseable {
   /** XFS refuses even a rename unless several hundred KiB are free. */
   private static final int RESERVE_BYTES = 1 << 20;
 
-  private static final String RELOCATED_SUFFIX = ".relocated";
+  static final String RELOCATED_SUFFIX = ".relocated";
 
   /** The entries that a device replaces or moves. */
   private static final List<String> RESERVED_NAMES =

@@ -86,7 +86,9 @@ final class StoreOpener {
   static List<String> findWarnings(StateDirectory directory) {
     try (Stream<Path> files = Files.list(directory.getPath())) {
       return files
-          .filter(file -> String.valueOf(file.getFileName()).startsWith(DAMAGED_PREFIX))
+          .filter(file ->
+              String.valueOf(file.getFileName()).startsWith(DAMAGED_PREFIX)
+                  || isUnreadableCopy(file))
           .map(StoreOpener::describeDamage)
           .toList();
     } catch (IOException e) {
@@ -124,8 +126,13 @@ final class StoreOpener {
         .toList();
   }
 
+  private static boolean isUnreadableCopy(Path file) {
+    return !Files.exists(file)
+        && Files.exists(file.resolveSibling(file.getFileName() + StateDirectory.RELOCATED_SUFFIX));
+  }
+
   private static String describeDamage(Path damaged) {
-    return damaged.endsWith(RocksStoreCopy.DAMAGED_COPY_NAME)
+    return damaged.endsWith(RocksStoreCopy.DAMAGED_COPY_NAME) || isUnreadableCopy(damaged)
         ? "one copy of the store was damaged and has been replaced from the other; nothing is"
             + " lost: check the disk, then delete "
             + damaged

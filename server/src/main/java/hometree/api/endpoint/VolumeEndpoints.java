@@ -24,7 +24,6 @@ import hometree.scan.status.IgnoreOptions;
 import hometree.scan.status.ScanProgress;
 import hometree.scan.status.VolumeStatus;
 import hometree.scan.volume.ManagedFlag;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -158,8 +157,7 @@ public final class VolumeEndpoints implements Endpoints {
             exchange.getQuery().getBoolean(Query.ALLOW_STALE));
     String name = body.hasMember("name") ? body.requireString("name") : null;
     boolean portable = body.getBoolean("portable", false);
-    List<VolumePath> excludedPaths =
-        parseExcludedPaths(body).stream().flatMap(each -> resolveLink(path, each)).toList();
+    List<VolumePath> excludedPaths = omitLinks(path, parseExcludedPaths(body));
     VolumeStatus volume =
         body.getBoolean("managed", false)
             ? volumes.addManagedVolume(path, body.requireString("name"), portable)
@@ -172,23 +170,34 @@ public final class VolumeEndpoints implements Endpoints {
     exchange.sendJson(json -> writeDetails(json, volume));
   }
 
-  /** A link to a directory stands for its target, which is shared only if it is in {@code root}. */
-  private static Stream<VolumePath> resolveLink(Path root, VolumePath excluded) {
-    try {
-      Path link = root.resolve(excluded.toString());
-      if (excluded.isRoot() || !Files.isSymbolicLink(link) || !Files.isDirectory(link)) {
-        return Stream.of(excluded);
+  /**
+   * Omits the links whose targets are not shared. Excluding the target of another one unasked would
+   * also take it out of the backups.
+   */
+  private static List<VolumePath> omitLinks(Path root, List<VolumePath> excludedPaths) {
+    List<VolumePath> directories = new ArrayList<>();
+    for (VolumePath excluded : excludedPaths) {
+      try {
+        Path realRoot = root.toRealPath();
+        Path link = realRoot.resolve(excluded.toString());
+        if (!Files.isSymbolicLink(link) || !Files.isDirectory(link)) {
+          directories.add(excluded);
+          continue;
+        }
+        Path target = link.toRealPath();
+        if (target.startsWith(realRoot)
+            && excludedPaths.stream()
+                .noneMatch(other -> target.startsWith(realRoot.resolve(other.toString())))) {
+          throw new HometreeException(
+              ErrorCode.INVALID_PATH,
+              "\"%s\" is a link to %s, which would stay shared: leave out both, or neither"
+                  .formatted(excluded, target));
+        }
+      } catch (IOException | InvalidPathException refusedLater) {
+        directories.add(excluded);
       }
-      Path target = link.toRealPath();
-      Path realRoot = root.toRealPath();
-      return target.startsWith(realRoot) && !target.equals(realRoot)
-          ? Stream.of(
-              VolumePath.parse(
-                  realRoot.relativize(target).toString().replace(File.separatorChar, '/')))
-          : Stream.empty();
-    } catch (IOException | InvalidPathException refusedLater) {
-      return Stream.of(excluded);
     }
+    return directories;
   }
 
   private static List<VolumePath> parseExcludedPaths(JsonObject body) {

@@ -11,7 +11,7 @@ const TERM =
 const OPEN_RANGE = /^-?(size|taken|modified):/i;
 /** A value with spaces, or a word that the device either reads as an operator or refuses. */
 const PHRASE_IN_TERMS =
-  /[:,]['‘’“”„«»]|\d stars?\b|\b(without|except)\b|\b(before|after|since|until|till|through|to|between) \d/i;
+  /[:,]['‘’“”„«»]|\d stars?\b|\bext:\S+ [a-z]{2,4}\b(?<!jan|feb|mar|apr|may|june?|july?|aug|sept?|oct|nov|dec|from|in)|\b(without|except)\b|\b(before|after|since|until|till|through|to|between) \d/i;
 const LABEL_BEFORE_TOKEN = /(?<!\S)(tag|device|volume):[^"\s]+\s+[\p{L}\p{N}]+(?!\S)/iu;
 /** The device also searches for such a text as one file name. */
 const FILE_NAME_END = /(?<!:\S*)\.\w+\s*$/;

@@ -21,6 +21,7 @@ class SearchWordsTest {
               "under:'/Devices/nas/Home videos' 2016",
               "rating:4 stars 2016",
               "photos rating:3 to 5",
+              "ext:pdf docx 2016",
               "kind:photo before 2016",
               "2016 kind:photo without tax")) {
         assertThat(translateSearch(page, text)).isEqualTo(text);
