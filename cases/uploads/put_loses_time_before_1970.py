@@ -7,8 +7,6 @@ Cause (inferred): PathDirectoryHandle.setModifiedTime passes the time to the JDK
 number of nanoseconds, and uses 0 when that is refused.
 """
 
-# Expected failure: the stored file is dated 1970-01-01
-
 import os
 
 from household import run_case, start_household

@@ -3,7 +3,6 @@
 The disk of the host's state directory is full. The host moves the file to the versions, fails to record that, and
 answers 507 with "try again". A `PUT` replaces its target in the same way. `--control` leaves the disk free.
 """
-# Expected failure: but the file is gone
 import urllib.error
 import urllib.request
 

@@ -7,6 +7,9 @@ The previous bytes are a version. Later requests get 503, "the managed volume is
 
 **Cause.** The host renames first. `AttachedVolumes` then fails to record the path, and its error neither undoes the rename nor says that it was made.
 
-**Fix.** None yet.
+**Fix.** The scanner's pass is now the last check of a change (`ChangeGuard.confirmChanges`), and a pass without storage undoes it. Later requests get 507 before any change.
+A failure after that point, or of the reversal, says that the outcome is unknown. An absent or blocked disk is not undone, since the reversal would fail or block too.
 
-**Test.** `cases/uploads/refused_delete_on_full_state_disk_deletes_file.py`, which is expected to fail.
+**Rejected.** A trial commit before the rename costs an fsync for each request, and the disk can fill between the two.
+
+**Test.** `cases/uploads/refused_delete_on_full_state_disk_deletes_file.py`.

@@ -55,6 +55,7 @@ final class ChangeGroup {
   private final Set<VolumePath> changedDirectories = new HashSet<>();
   private final List<PendingSync> syncs = new ArrayList<>();
   private List<VolumePath> createdDirectories = List.of();
+  private boolean hasFailedUndo;
 
   /** {@code nameLock} is held while names change. */
   ChangeGroup(
@@ -119,6 +120,10 @@ final class ChangeGroup {
     awaitSyncs(directories);
   }
 
+  boolean hasFailedUndo() {
+    return hasFailedUndo;
+  }
+
   private void undoNameChange(OpenDirectories directories, FileChange change) {
     NameChange nameChange = nameChanges.remove(change);
     if (nameChange != null) {
@@ -126,6 +131,7 @@ final class ChangeGroup {
       try {
         nameChange.undoChange(directories);
       } catch (IOException | InvalidPathException e) {
+        hasFailedUndo = true;
         LoggerFactory.getLogger(ChangeGroup.class).debug("cannot undo {}", change, e);
       }
     }

@@ -1,5 +1,7 @@
 package hometree.managed;
 
+import java.util.List;
+
 /** The caller's checks around a change. A {@link hometree.model.HometreeException} refuses it. */
 public interface ChangeGuard {
   ChangeGuard NONE = new ChangeGuard() {};
@@ -9,4 +11,7 @@ public interface ChangeGuard {
 
   /** Runs once {@code change} is durable. A refusal undoes it. */
   default void checkAfter(FileChange change) {}
+
+  /** Runs once all of {@code changes} have passed {@link #checkAfter}. A refusal undoes them. */
+  default void confirmChanges(List<? extends FileChange> changes) {}
 }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.InvalidPathException;
@@ -154,15 +155,20 @@ public final class ManagedDirectory {
     }
     for (List<FileChange> group : splitIntoGroups(validChanges)) {
       List<FileChange> applied = new ArrayList<>(group);
+      ChangeGroup changeGroup = new ChangeGroup(this, group, guard, nameLock);
       try {
-        for (FileChange.Failure failure :
-            runOperation(null, new ChangeGroup(this, group, guard, nameLock)::applyChanges)) {
+        for (FileChange.Failure failure : runOperation(null, changeGroup::applyChanges)) {
           failures.add(failure);
           applied.remove(failure.change());
         }
+        try {
+          guard.confirmChanges(applied);
+        } catch (HometreeException e) {
+          throw undoGroups(List.of(changeGroup), e);
+        }
         markCommitted(applied);
       } catch (HometreeException e) {
-        group.forEach(change -> failures.add(new FileChange.Failure(change, e)));
+        applied.forEach(change -> failures.add(new FileChange.Failure(change, e)));
       }
     }
     return failures;
@@ -188,8 +194,25 @@ public final class ManagedDirectory {
           throw failures.getFirst().cause();
         }
       }
+      guard.confirmChanges(changes);
     } catch (HometreeException e) {
-      for (ChangeGroup group : startedGroups.reversed()) {
+      throw undoGroups(startedGroups, e);
+    }
+    markCommitted(changes);
+  }
+
+  /** Returns {@code failure} of a request whose change may have stayed on the disk. */
+  public static HometreeException addUnknownOutcome(HometreeException failure) {
+    return new HometreeException(
+        failure.getCode(),
+        "the outcome is unknown, since the host has begun the change: " + failure.getMessage(),
+        failure);
+  }
+
+  /** Undoes {@code groups} after {@code refusal}, and returns the failure for the caller. */
+  private HometreeException undoGroups(List<ChangeGroup> groups, HometreeException refusal) {
+    try {
+      for (ChangeGroup group : groups.reversed()) {
         runOperation(
             null,
             directories -> {
@@ -197,9 +220,12 @@ public final class ManagedDirectory {
               return true;
             });
       }
-      throw e;
+    } catch (HometreeException e) {
+      return addUnknownOutcome(e);
     }
-    markCommitted(changes);
+    return groups.stream().anyMatch(ChangeGroup::hasFailedUndo)
+        ? addUnknownOutcome(refusal)
+        : refusal;
   }
 
   /** Returns whether both attributes exist and are those of one file in one state. */
@@ -392,6 +418,12 @@ public final class ManagedDirectory {
       case NotDirectoryException _ ->
           new HometreeException(
               ErrorCode.NOT_A_DIRECTORY, "a parent of " + subject + " is not a directory", failure);
+      case AtomicMoveNotSupportedException _ ->
+          new HometreeException(
+              ErrorCode.STORAGE_FAILURE,
+              "cannot write %s: it is on another disk than the volume's root; add that disk as a managed volume of its own"
+                  .formatted(subject),
+              failure);
       case NoSuchFileException _ when path != null ->
           new HometreeException(ErrorCode.NOT_FOUND, subject + " does not exist", failure);
       default -> {
@@ -480,12 +512,18 @@ public final class ManagedDirectory {
   private OpenDirectories openRoot() {
     Path root = findRoot.get();
     IOException cause = null;
+    String message = "the managed volume is not attached to its host; plug in or mount its drive";
     if (root != null) {
       OpenDirectories directories = null;
       try {
         directories = new OpenDirectories(root, opener);
-        if (hasMarker(directories) && directories.readAttributes(FLAG) != null) {
-          return directories;
+        if (hasMarker(directories)) {
+          if (directories.readAttributes(FLAG) != null) {
+            return directories;
+          }
+          message =
+              "the managed volume lacks its file %s; run \"hometree volume add --managed\" for its directory on its host"
+                  .formatted(FLAG);
         }
       } catch (IOException e) {
         cause = e;
@@ -494,9 +532,6 @@ public final class ManagedDirectory {
         directories.close();
       }
     }
-    throw new HometreeException(
-        ErrorCode.OWNER_UNREACHABLE,
-        "the managed volume is not attached to its host; plug in or mount its drive",
-        cause);
+    throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, message, cause);
   }
 }

@@ -49,9 +49,9 @@ public final class ManagedVolumes implements AutoCloseable {
   }
 
   /**
-   * As {@link #findDirectory}, for files that no scan records: the drive may be full or read-only.
+   * As {@link #findDirectory}, for files that no scan records: the scanner may be unable to write.
    */
-  public @Nullable ManagedDirectory findBackupDirectory(Id volume) {
+  public @Nullable ManagedDirectory findReadableDirectory(Id volume) {
     return volumes.findReadableManagedRoot(volume) == null
         ? null
         : directories.computeIfAbsent(volume, this::createDirectory);

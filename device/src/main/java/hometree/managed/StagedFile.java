@@ -3,13 +3,14 @@ package hometree.managed;
 import hometree.model.Sha256;
 import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumePath;
+import hometree.store.FileTimes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,8 @@ public final class StagedFile implements AutoCloseable {
 
   /** Makes the finished file durable, with its mtime. */
   void syncContent(DirectoryHandle staging) throws IOException {
-    staging.setModifiedTime(path.getName(), FileTime.fromMillis(modifiedMillis));
+    staging.setModifiedTime(
+        path.getName(), FileTimes.toStorableTime(Instant.ofEpochMilli(modifiedMillis)));
     committedAttributes = staging.readAttributes(path.getName());
     staging.syncFile(path.getName());
   }

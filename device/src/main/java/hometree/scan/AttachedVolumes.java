@@ -37,7 +37,6 @@ import hometree.scan.volume.DriveLocator;
 import hometree.scan.volume.ManagedFlag;
 import hometree.scan.volume.ReaddedVolumes;
 import hometree.scan.volume.SharedClasses;
-import hometree.scan.volume.VolumeGuard;
 import hometree.scan.volume.VolumeMounts;
 import hometree.scan.volume.VolumeNames;
 import hometree.scan.volume.VolumeOverlaps;
@@ -139,13 +138,9 @@ final class AttachedVolumes implements VolumeManager {
   @Override
   public @Nullable Path findReadableManagedRoot(Id volume) {
     VolumeScanner scanner = scanners.get(volume);
-    return scanner != null
-            && !isRecovering.getAsBoolean()
-            && Objects.toString(scanner.getMessage(), "")
-                .startsWith(VolumeGuard.UNWRITABLE_MESSAGE_PREFIX)
-            && ManagedFlag.isManaged(replica.getSnapshot(), volume)
+    return scanner != null && !isRecovering.getAsBoolean() && scanner.hasManagedDisk()
         ? scanner.getAttachment().root()
-        : findManagedRoot(volume);
+        : null;
   }
 
   @Override
@@ -161,15 +156,21 @@ final class AttachedVolumes implements VolumeManager {
     VolumeScanner scanner = getScanner(volume.toString());
     if (!awaitCommand(scanner, scanner.recordPaths(paths))) {
       throw new HometreeException(
-          scanner.getState() == State.FAILED ? STORAGE_FAILURE : ErrorCode.OWNER_UNREACHABLE,
+          scanner.hasManagedDisk() ? STORAGE_FAILURE : ErrorCode.OWNER_UNREACHABLE,
           "the host cannot record the change now; try again, or see \"hometree status\" there");
     }
   }
 
   @Override
-  public boolean isIgnored(Id volume, VolumePath path) {
+  public boolean isIgnored(Id volume, VolumePath path, boolean isDirectory) {
     VolumeScanner scanner = scanners.get(volume);
-    return scanner != null && scanner.isIgnored(path);
+    return scanner != null && scanner.isIgnored(path, isDirectory);
+  }
+
+  @Override
+  public boolean isUnmounted(Id volume, Id directory, VolumePath path) {
+    VolumeScanner scanner = scanners.get(volume);
+    return scanner != null && scanner.isUnmounted(directory, path);
   }
 
   @Override
@@ -186,6 +187,10 @@ final class AttachedVolumes implements VolumeManager {
       boolean isManaged) {
     requireRecovered();
     Path root = disks.resolveLinks(path);
+    VolumeScanner repaired = isManaged ? restoreManagedFlag(root) : null;
+    if (repaired != null) {
+      return repaired.getStatus();
+    }
     requireSeparate(root);
     VolumeDisks.Disk disk = disks.openDisk(root);
     VolumeFileSystem fileSystem = disk.sharedView();
@@ -230,13 +235,35 @@ final class AttachedVolumes implements VolumeManager {
         return startScanner(attachment, disk, status).getStatus();
       }
     } catch (IOException e) {
-      throw new HometreeException(
-          INVALID_PATH,
-          "cannot %s %s: %s; check its permissions"
-              .formatted(
-                  isManaged ? "write in" : "read", root, ScanStoppedException.describeFailure(e)),
-          e);
+      throw createAccessFailure(isManaged ? "write in" : "read", root, e);
     }
+  }
+
+  /** Returns the scanner of the managed volume at {@code root} if it has lacked its flag's file. */
+  private @Nullable VolumeScanner restoreManagedFlag(Path root) {
+    for (VolumeScanner scanner : listActiveScanners()) {
+      if (scanner.getAttachment().root().equals(root)
+          && ManagedFlag.isManaged(replica.getSnapshot(), scanner.getAttachment().volume())
+          && !ManagedFlag.hasFile(scanner.getFileSystem())
+          && awaitCommand(scanner, scanner.probe())) {
+        try {
+          ManagedFlag.restoreFile(scanner.getFileSystem());
+        } catch (IOException e) {
+          throw createAccessFailure("write in", root, e);
+        }
+        return scanner;
+      }
+    }
+    return null;
+  }
+
+  private static HometreeException createAccessFailure(
+      String action, Path root, IOException cause) {
+    return new HometreeException(
+        INVALID_PATH,
+        "cannot %s %s: %s; check its permissions"
+            .formatted(action, root, ScanStoppedException.describeFailure(cause)),
+        cause);
   }
 
   @Override

@@ -87,7 +87,9 @@ public interface VolumeManager extends AutoCloseable {
    */
   @Nullable Path findManagedRoot(Id volume);
 
-  /** As {@link #findManagedRoot}, but also of a drive that is too full or read-only for a scan. */
+  /**
+   * As {@link #findManagedRoot}, but also if the drive or the store refuses the scanner's writes.
+   */
   @Nullable Path findReadableManagedRoot(Id volume);
 
   /** Has the scanner of {@code volume}, if there is one, check its disk now and resume. */
@@ -96,8 +98,11 @@ public interface VolumeManager extends AutoCloseable {
   /** Examines {@code paths} of {@code volume} now, and returns once the result is visible. */
   void recordPaths(Id volume, List<VolumePath> paths);
 
-  /** Returns whether {@code volume} would leave out a file at {@code path}. */
-  boolean isIgnored(Id volume, VolumePath path);
+  /** Returns whether {@code volume} would leave out a file or directory at {@code path}. */
+  boolean isIgnored(Id volume, VolumePath path, boolean isDirectory);
+
+  /** Returns whether {@code directory}, at {@code path}, is the mount point of an absent disk. */
+  boolean isUnmounted(Id volume, Id directory, VolumePath path);
 
   /**
    * Returns a {@link hometree.scan.ignore.DisplacedFileFilter} for the files below {@code newRoot}.

@@ -19,6 +19,7 @@ import hometree.scan.diff.BaselineAdopter;
 import hometree.scan.diff.DirectoryLister;
 import hometree.scan.diff.EntryRecorder;
 import hometree.scan.diff.HashedFileSweep;
+import hometree.scan.diff.MountPoints;
 import hometree.scan.diff.Pass;
 import hometree.scan.diff.PassScheduler;
 import hometree.scan.diff.ScanContext;
@@ -96,6 +97,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   private final BooleanSupplier isRecovering;
   private volatile Activity activity = new Activity(State.SCANNING, null);
 
+  /** Whether the last check has found the volume's current disk. A failed commit keeps it. */
   private volatile boolean hasCheckedDisk;
 
   private boolean isRunning;
@@ -189,14 +191,28 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   /** Returns whether the volume is managed, and its current disk was last seen on this device. */
   boolean isWritable() {
+    return getMessage() == null && hasCheckedManagedDisk();
+  }
+
+  /** As {@link #isWritable}, but also if the drive or the store refuses this scanner's writes. */
+  boolean hasManagedDisk() {
+    Activity current = getActivity();
+    String message = current.message();
+    if (message != null && message.startsWith(VolumeGuard.UNWRITABLE_MESSAGE_PREFIX)) {
+      return ManagedFlag.isManaged(context.getSnapshot(), context.volume());
+    }
+    return (message == null || (current.state() == State.FAILED && !isClosed()))
+        && hasCheckedManagedDisk();
+  }
+
+  private boolean hasCheckedManagedDisk() {
     ReplicaSnapshot snapshot = context.getSnapshot();
     Volume volume = snapshot.getHousehold().volumes().get(context.volume());
     return volume != null
         && volume.host().equals(context.replica().getDeviceId())
         && !snapshot.getHousehold().retiredVolumes().contains(context.volume())
         && ManagedFlag.isManaged(snapshot, context.volume())
-        && hasCheckedDisk
-        && getMessage() == null;
+        && hasCheckedDisk;
   }
 
   boolean isPortable() {
@@ -382,12 +398,16 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   }
 
   /** Rules that cannot be read, as below a file, count as not ignoring {@code path}. */
-  boolean isIgnored(VolumePath path) {
+  boolean isIgnored(VolumePath path, boolean isDirectory) {
     try {
-      return scheduler.getRules().isFileExcluded(path);
+      return scheduler.getRules().isEntryExcluded(path, isDirectory);
     } catch (IOException e) {
       return false;
     }
+  }
+
+  boolean isUnmounted(Id directory, VolumePath path) {
+    return MountPoints.isUnmounted(context, getFileSystem(), directory, path);
   }
 
   Predicate<VolumePath> createDisplacedFileFilter(VolumePath newRoot) {
@@ -486,6 +506,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       return step.getAsBoolean();
     } catch (ScanStoppedException e) {
       stop(new Activity(e.getState(), e.getMessage()));
+      hasCheckedDisk = false;
       if (e.getState() == State.UNAVAILABLE) {
         onUnavailable.run();
       }

@@ -2,7 +2,6 @@ package hometree.upload;
 
 import hometree.managed.ChangeGuard;
 import hometree.managed.FileChange;
-import hometree.managed.ManagedDirectory;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -56,6 +55,7 @@ final class EntryEditor {
   private final VolumeRecords records;
   private final Spellings spellings;
   private final UploadGuard guard;
+  private final Recorder recorder;
 
   EntryEditor(
       HostContext host, Versions versions, Quotas quotas, Uploader uploader, Requester requester) {
@@ -65,7 +65,8 @@ final class EntryEditor {
     this.uploader = uploader;
     records = host.readRecords();
     spellings = new Spellings(host, records);
-    guard = new UploadGuard(host, requester);
+    guard = new UploadGuard(host, records, requester);
+    recorder = new Recorder(host, versions);
   }
 
   Reply createDirectory(Operation.CreateDirectory creation) {
@@ -92,7 +93,7 @@ final class EntryEditor {
 
   Reply deleteEntry(Operation.Delete deletion) {
     VolumePath path = deletion.path();
-    guard.requireVersion(records, path, deletion.requiredVersion());
+    guard.requireVersion(path, deletion.requiredVersion());
     Revision entry = requireSource(path);
     String version = versions.createId();
     applyChanges(List.of(createRemoval(path, version)), guard);
@@ -101,7 +102,7 @@ final class EntryEditor {
   }
 
   Reply moveEntry(Operation.Move move) {
-    guard.requireVersion(records, move.source(), move.requiredVersion());
+    guard.requireVersion(move.source(), move.requiredVersion());
     Revision source = requireSource(move.source());
     VolumePath path = spellings.resolvePath(move.path());
     if (path.equals(move.source()) && !path.equals(move.path())) {
@@ -133,7 +134,7 @@ final class EntryEditor {
 
   /** Copies the listed entries, so nothing that the volume excludes. */
   Reply copyEntry(Operation.Copy copy) {
-    guard.requireVersion(records, copy.source(), copy.requiredVersion());
+    guard.requireVersion(copy.source(), copy.requiredVersion());
     Revision source = requireEntry(copy.source());
     VolumePath top = spellings.resolvePath(copy.path());
     Target target =
@@ -204,13 +205,14 @@ final class EntryEditor {
         new ChangeGuard() {
           @Override
           public void checkBefore(FileChange change) {
+            guard.requireMounted(change.path());
             guard.requireConnected();
           }
         });
     versions.deleteEmptyDirectories(restoration.version(), restoration.path());
     // A deleted directory has also taken its unlisted files along, which get no record.
     for (Expectation expectation : expectations) {
-      if (host.volumes().isIgnored(host.volume(), expectation.path())) {
+      if (host.isFileIgnored(expectation.path())) {
         Outcome outcome = Outcome.ofPending(Status.CREATED, expectation.path(), 0);
         expectation.reply().complete(Reply.ofOutcomes(List.of(outcome), List.of()));
       }
@@ -348,18 +350,11 @@ final class EntryEditor {
    */
   private void applyChanges(List<FileChange> changes, ChangeGuard changeGuard) {
     try {
-      host.disk().applyAllOrNone(changes, changeGuard);
+      host.disk().applyAllOrNone(changes, recorder.extendGuard(changeGuard));
     } catch (HometreeException refusal) {
-      List<VolumePath> paths =
-          changes.stream()
-              .flatMap(change ->
-                  change instanceof FileChange.Move move
-                      ? Stream.of(move.source(), move.path())
-                      : Stream.of(change.path()))
-              .filter(path -> !UploadPaths.isAtOrBelow(path, ManagedDirectory.METADATA))
-              .toList();
+      versions.clearUsage();
       try {
-        host.volumes().recordPaths(host.volume(), paths);
+        host.volumes().recordPaths(host.volume(), Recorder.listScannedPaths(changes));
       } catch (HometreeException scanFailure) {
         refusal.addSuppressed(scanFailure);
       }
@@ -373,7 +368,6 @@ final class EntryEditor {
 
   /** Only files are versions: an empty directory would use quota that no command can free. */
   private void finishVersion(String version, VolumePath path, boolean mayBeDirectory) {
-    versions.addUsage(version, path);
     if (mayBeDirectory) {
       versions.deleteEmptyDirectories(version, path);
     }
@@ -402,9 +396,8 @@ final class EntryEditor {
   }
 
   private Reply recordChanges(List<Expectation> expectations) {
-    new Recorder(host)
-        .recordChanges(
-            expectations.stream().filter(expectation -> !expectation.reply().isDone()).toList());
+    recorder.recordChanges(
+        expectations.stream().filter(expectation -> !expectation.reply().isDone()).toList());
     List<Outcome> outcomes = new ArrayList<>();
     List<Id> revisions = new ArrayList<>();
     for (Expectation expectation : expectations) {

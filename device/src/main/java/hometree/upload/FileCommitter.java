@@ -94,7 +94,6 @@ final class FileCommitter {
 
   private final HostContext host;
   private final Versions versions;
-  private final Recorder recorder;
   private final Lock lock;
   private final Queue<PendingFile> queue = new ConcurrentLinkedQueue<>();
 
@@ -102,7 +101,6 @@ final class FileCommitter {
     this.host = host;
     this.versions = versions;
     this.lock = lock;
-    recorder = new Recorder(host);
   }
 
   Reply commitFile(PendingFile file) {
@@ -172,8 +170,12 @@ final class FileCommitter {
           file.reply().completeExceptionally(e);
         }
       }
+      Recorder recorder = new Recorder(host, versions);
       for (FileChange.Failure failure :
-          host.disk().applyChanges(List.copyOf(plans.keySet()), new GroupGuard(plans))) {
+          host.disk()
+              .applyChanges(
+                  List.copyOf(plans.keySet()), recorder.extendGuard(new GroupGuard(plans)))) {
+        versions.clearUsage();
         retryOrFail(Objects.requireNonNull(plans.remove(failure.change())), failure);
       }
       List<Recorder.Expectation> expectations = new ArrayList<>();
@@ -203,7 +205,8 @@ final class FileCommitter {
     } else {
       claimedPaths.add(foldPath(candidates.freePath()));
       planStorage(
-          new Storage(file, new UploadGuard(host, file.requester()), null, null, false),
+          new Storage(
+              file, new UploadGuard(host, names.records, file.requester()), null, null, false),
           candidates.freePath(),
           plans);
     }
@@ -217,8 +220,8 @@ final class FileCommitter {
     if (existing != null && file.onConflict() == OnConflict.REFUSE) {
       throw UploadGuard.createConditionFailure(path);
     }
-    UploadGuard guard = new UploadGuard(host, file.requester());
-    guard.requireVersion(names.records, path, file.requiredVersion());
+    UploadGuard guard = new UploadGuard(host, names.records, file.requester());
+    guard.requireVersion(path, file.requiredVersion());
     String version = existing == null ? null : versions.createId();
     boolean isRepeat =
         previous != null
@@ -264,8 +267,8 @@ final class FileCommitter {
               Status.UNCHANGED, path, reuse.attributes(), sha256, null, file.reply());
       case Storage storage -> {
         String version = storage.version();
-        if (version != null && !(storage.isRepeat() && tryDeleteVersion(version, path, sha256))) {
-          versions.addUsage(version, path);
+        if (version != null && storage.isRepeat()) {
+          deleteEqualVersion(version, path, sha256);
         }
         yield new Recorder.Expectation(
             version == null ? Status.CREATED : Status.REPLACED,
@@ -279,15 +282,13 @@ final class FileCommitter {
   }
 
   /** The version may hold what a program on the host has saved since the plan was made. */
-  private boolean tryDeleteVersion(String version, VolumePath path, String sha256) {
+  private void deleteEqualVersion(String version, VolumePath path, String sha256) {
     try {
-      boolean isEqual = sha256.equals(host.hashFile(Versions.getPath(version, path)));
-      if (isEqual) {
+      if (sha256.equals(host.hashFile(Versions.getPath(version, path)))) {
         versions.deleteVersion(version, path);
       }
-      return isEqual;
     } catch (HometreeException kept) {
-      return false;
+      // A redundant version loses nothing.
     }
   }
 

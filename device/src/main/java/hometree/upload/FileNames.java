@@ -1,11 +1,21 @@
 package hometree.upload;
 
+import hometree.index.RecordTable;
 import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.record.Records;
+import hometree.tree.column.Names;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * free one of {@code a.jpg}, {@code a (2).jpg} and so on. For one batch of files; not thread-safe.
  */
 final class FileNames {
+  private static final Pattern SUFFIX = Pattern.compile(" \\(([1-9][0-9]{0,8})\\)");
+
   /** A regular file on the disk. */
   record ExistingFile(VolumePath path, BasicFileAttributes attributes) {}
 
@@ -24,6 +36,9 @@ final class FileNames {
   final Spellings spellings;
 
   private final HostContext host;
+
+  /** A cache: the numbers in the names of each directory's recorded files, by file size. */
+  private final Map<VolumePath, Map<Long, NavigableSet<Integer>>> suffixNumbers = new HashMap<>();
 
   FileNames(HostContext host) {
     this.host = host;
@@ -41,12 +56,52 @@ final class FileNames {
       VolumePath path = findListedSpelling(requested);
       BasicFileAttributes attributes = host.disk().readAttributes(path);
       if (attributes == null && !isClaimed.test(requested)) {
+        // A deletion or a move leaves a free name before taken ones.
+        for (int later : listSuffixNumbers(first.getParent(), file.size()).tailSet(number, false)) {
+          VolumePath laterPath = spellings.resolveName(UploadPaths.addSuffix(first, later));
+          if (records.findEntry(laterPath) != null) {
+            addIfSizeEquals(equalSizeFiles, file, laterPath, host.disk().readAttributes(laterPath));
+          }
+        }
         return new Candidates(equalSizeFiles, requested);
       }
-      if (attributes != null && attributes.isRegularFile() && attributes.size() == file.size()) {
-        equalSizeFiles.add(new ExistingFile(path, attributes));
+      addIfSizeEquals(equalSizeFiles, file, path, attributes);
+    }
+  }
+
+  private static void addIfSizeEquals(
+      List<ExistingFile> files,
+      FileOffer offer,
+      VolumePath path,
+      @Nullable BasicFileAttributes attributes) {
+    if (attributes != null && attributes.isRegularFile() && attributes.size() == offer.size()) {
+      files.add(new ExistingFile(path, attributes));
+    }
+  }
+
+  private NavigableSet<Integer> listSuffixNumbers(VolumePath directory, long size) {
+    return suffixNumbers
+        .computeIfAbsent(directory, this::indexSuffixNumbers)
+        .getOrDefault(size, Collections.emptyNavigableSet());
+  }
+
+  private Map<Long, NavigableSet<Integer>> indexSuffixNumbers(VolumePath directory) {
+    Map<Long, NavigableSet<Integer>> numbersBySize = new HashMap<>();
+    Revision entry = records.findEntry(directory);
+    if (entry == null) {
+      return numbersBySize;
+    }
+    RecordTable table = records.snapshot.getTable();
+    Matcher suffix = SUFFIX.matcher("");
+    for (int row : Records.listChildRows(records.snapshot, entry.key().subject()).toIntArray()) {
+      String name = Names.decodeName(table.readData(row));
+      for (suffix.reset(name); suffix.find(); ) {
+        numbersBySize
+            .computeIfAbsent(table.getSize(row), _ -> new TreeSet<>())
+            .add(Integer.valueOf(suffix.group(1)));
       }
     }
+    return numbersBySize;
   }
 
   @Nullable ExistingFile findEqualFile(Candidates candidates, String sha256) {

@@ -66,7 +66,7 @@ record HostContext(
    * has the name of a credential, which every device could then read.
    */
   void requireListed(VolumePath path, boolean isDirectory) {
-    if (volumes.isIgnored(volume, path)) {
+    if (volumes.isIgnored(volume, path, isDirectory)) {
       throw createIgnoredFailure(path);
     }
     VolumePath credential = PathClasses.findCredential(path, isDirectory, this::listIgnoreRules);
@@ -82,6 +82,11 @@ record HostContext(
   /** As the other form, for a file. */
   void requireListed(VolumePath path) {
     requireListed(path, /* isDirectory= */ false);
+  }
+
+  /** Returns whether the scanner would leave out a file at {@code path}. */
+  boolean isFileIgnored(VolumePath path) {
+    return volumes.isIgnored(volume, path, /* isDirectory= */ false);
   }
 
   private List<String> listIgnoreRules() {

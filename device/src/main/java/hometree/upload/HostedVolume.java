@@ -3,7 +3,6 @@ package hometree.upload;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
 import hometree.upload.FileCommitter.PendingFile;
 import java.io.IOException;
@@ -127,9 +126,7 @@ final class HostedVolume {
         directory -> createVersionFilter(requester, directory));
     Reply reply = editor.restoreVersion(restoration);
     return Reply.ofOutcomes(
-        reply.outcomes().stream()
-            .filter(outcome -> !host.volumes().isIgnored(host.volume(), outcome.path()))
-            .toList(),
+        reply.outcomes().stream().filter(outcome -> !host.isFileIgnored(outcome.path())).toList(),
         reply.revisions());
   }
 
@@ -139,8 +136,7 @@ final class HostedVolume {
   }
 
   private Id findDirectoryId(Uploader uploader) {
-    Revision entry = host.readRecords().findEntry(uploader.directory());
-    return entry == null ? Id.NONE : entry.key().subject();
+    return host.readRecords().findId(uploader.directory());
   }
 
   /** The commit would otherwise create the former path again, outside the client's grant. */

@@ -128,7 +128,7 @@ final class Quotas {
   private long measureUsage(VolumePath directory) {
     VolumeRecords records = host.readRecords();
     RecordTable table = records.snapshot.getTable();
-    long[] usage = {versions.getUsage(directory)};
+    long[] usage = {versions.getUsage(records.findId(directory), directory)};
     records.forEachDescendant(directory, row -> usage[0] += roundUp(table.getSize(row)));
     for (Reservation reservation : reservations) {
       if (UploadPaths.isAtOrBelow(reservation.uploader.directory(), directory)

@@ -1,5 +1,8 @@
 package hometree.upload;
 
+import hometree.managed.ChangeGuard;
+import hometree.managed.FileChange;
+import hometree.managed.ManagedDirectory;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
@@ -17,19 +20,23 @@ import hometree.tree.column.Digests;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns changes of the disk into acknowledgements. The scanner stays the only writer of a volume's
  * entries: it is asked to examine the changed paths at once, and each file's SHA-256 is then
  * recorded for the content version that it has found. The caller excludes other uploads meanwhile.
+ * For one operation or group commit; not thread-safe.
  */
 final class Recorder {
   private static final Duration TIMEOUT = Duration.ofSeconds(50);
@@ -52,9 +59,69 @@ final class Recorder {
       CompletableFuture<Reply> reply) {}
 
   private final HostContext host;
+  private final Versions versions;
 
-  Recorder(HostContext host) {
+  /** The paths that the scanner has examined since their change. */
+  private final Set<VolumePath> scannedPaths = new HashSet<>();
+
+  Recorder(HostContext host, Versions versions) {
     this.host = host;
+    this.versions = versions;
+  }
+
+  /** Returns the paths of {@code changes} that the scanner lists. */
+  static List<VolumePath> listScannedPaths(List<? extends FileChange> changes) {
+    return changes.stream()
+        .flatMap(change ->
+            change instanceof FileChange.Move move
+                ? Stream.of(move.path(), move.source())
+                : Stream.of(change.path()))
+        .filter(path -> !UploadPaths.isAtOrBelow(path, ManagedDirectory.METADATA))
+        .toList();
+  }
+
+  /**
+   * Returns {@code guard} with a last check, which undoes the changes if the host has no storage
+   * for their records.
+   */
+  ChangeGuard extendGuard(ChangeGuard guard) {
+    return new ChangeGuard() {
+      @Override
+      public void checkBefore(FileChange change) {
+        guard.checkBefore(change);
+      }
+
+      @Override
+      public void checkAfter(FileChange change) {
+        guard.checkAfter(change);
+      }
+
+      @Override
+      public void confirmChanges(List<? extends FileChange> changes) {
+        scanChanges(changes);
+      }
+    };
+  }
+
+  private void scanChanges(List<? extends FileChange> changes) {
+    // A version must count towards a quota before its file's record stops doing so.
+    changes.forEach(versions::addUsage);
+    List<VolumePath> paths = listScannedPaths(changes);
+    try {
+      scanPaths(paths);
+      scannedPaths.addAll(paths);
+    } catch (HometreeException e) {
+      // An absent or blocked disk allows no reversal, so recordChanges reports it.
+      if (e.getCode() == ErrorCode.STORAGE_FAILURE) {
+        throw e;
+      }
+    }
+  }
+
+  private void scanPaths(List<VolumePath> paths) {
+    if (!paths.isEmpty()) {
+      host.volumes().recordPaths(host.volume(), paths);
+    }
   }
 
   /** Completes the reply of each of {@code expectations}, normally or exceptionally. */
@@ -63,7 +130,12 @@ final class Recorder {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     try {
       while (!pending.isEmpty()) {
-        host.volumes().recordPaths(host.volume(), pending.stream().map(Expectation::path).toList());
+        scanPaths(
+            pending.stream()
+                .map(Expectation::path)
+                .filter(path -> !scannedPaths.contains(path))
+                .toList());
+        scannedPaths.clear();
         acknowledgeRecorded(pending);
         pending.removeIf(expectation -> expectation.reply().isDone() || failIfChanged(expectation));
         if (!pending.isEmpty()) {
@@ -77,7 +149,9 @@ final class Recorder {
         }
       }
     } catch (RuntimeException e) {
-      pending.forEach(expectation -> expectation.reply().completeExceptionally(e));
+      RuntimeException failure =
+          e instanceof HometreeException known ? ManagedDirectory.addUnknownOutcome(known) : e;
+      pending.forEach(expectation -> expectation.reply().completeExceptionally(failure));
     }
   }
 

@@ -19,14 +19,16 @@ import org.jspecify.annotations.Nullable;
 /** Checks one request against the host's disk, at the instant of each of its renames. */
 final class UploadGuard implements ChangeGuard {
   private final HostContext host;
+  private final VolumeRecords records;
   private final Requester requester;
   private VolumePath conditionPath = VolumePath.ROOT;
 
   /** The file at {@link #conditionPath} that has the required content version, if any. */
   private @Nullable BasicFileAttributes verifiedFile;
 
-  UploadGuard(HostContext host, Requester requester) {
+  UploadGuard(HostContext host, VolumeRecords records, Requester requester) {
     this.host = host;
+    this.records = records;
     this.requester = requester;
   }
 
@@ -36,7 +38,7 @@ final class UploadGuard implements ChangeGuard {
    *
    * @param version see {@link Operation#ANY_VERSION}
    */
-  void requireVersion(VolumeRecords records, VolumePath path, Id version) {
+  void requireVersion(VolumePath path, Id version) {
     if (version.isNone()) {
       return;
     }
@@ -66,6 +68,10 @@ final class UploadGuard implements ChangeGuard {
           case FileChange.Move move -> move.source();
           default -> null;
         };
+    requireMounted(change.path());
+    if (change instanceof FileChange.Move move) {
+      requireMounted(move.source());
+    }
     if (source != null && !Versions.isVersionPath(change.path())) {
       refuseStateFile(source, change.path());
     }
@@ -75,6 +81,20 @@ final class UploadGuard implements ChangeGuard {
       throw createConditionFailure(conditionPath);
     }
     requireConnected();
+  }
+
+  /** A returning disk would hide what is written into its empty mount point. */
+  void requireMounted(VolumePath path) {
+    for (VolumePath ancestor = path; !ancestor.isRoot(); ancestor = ancestor.getParent()) {
+      Revision entry = records.findEntry(ancestor);
+      if (entry != null
+          && host.volumes().isUnmounted(host.volume(), entry.key().subject(), ancestor)) {
+        throw new HometreeException(
+            ErrorCode.OWNER_UNREACHABLE,
+            "the disk of \"%s\" is not mounted on the host; mount it, or run \"hometree volume accept\" there"
+                .formatted(ancestor));
+      }
+    }
   }
 
   void requireConnected() {
@@ -87,9 +107,15 @@ final class UploadGuard implements ChangeGuard {
   @Override
   public void checkAfter(FileChange change) {
     if (!Versions.isVersionPath(change.path())
-        && host.volumes().isIgnored(host.volume(), change.path())) {
+        && host.volumes().isIgnored(host.volume(), change.path(), isDirectory(change))) {
       throw HostContext.createIgnoredFailure(change.path());
     }
+  }
+
+  private boolean isDirectory(FileChange change) {
+    BasicFileAttributes attributes =
+        change instanceof FileChange.Put ? null : host.disk().readAttributes(change.path());
+    return attributes != null && attributes.isDirectory();
   }
 
   static HometreeException createConditionFailure(VolumePath path) {

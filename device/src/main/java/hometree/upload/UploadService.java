@@ -124,13 +124,20 @@ public final class UploadService implements AutoCloseable {
       // The scanner may not have seen the drive since it was added or plugged in.
       volumes.checkDisk(uploader.volume());
     }
-    ManagedDirectory disk = managedVolumes.findDirectory(uploader.volume());
+    ManagedDirectory disk = managedVolumes.findReadableDirectory(uploader.volume());
     if (disk == null) {
       throw new HometreeException(
           ErrorCode.OWNER_UNREACHABLE,
           "device \"%s\" cannot write in the managed volume now; attach its drive, or see \"hometree status\" there"
               .formatted(
                   replica.getSnapshot().getHousehold().getDeviceName(replica.getDeviceId())));
+    }
+    if (managedVolumes.findDirectory(uploader.volume()) == null
+        && !(operation instanceof Operation.ListVersions
+            || operation instanceof Operation.DeleteVersion)) {
+      throw new HometreeException(
+          ErrorCode.STORAGE_FAILURE,
+          "the host cannot record changes of the managed volume, so nothing was changed; free space there, or see \"hometree status\" there");
     }
     return hostedVolumes
         .computeIfAbsent(

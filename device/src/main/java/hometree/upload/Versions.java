@@ -4,6 +4,7 @@ import hometree.managed.FileChange;
 import hometree.managed.ManagedDirectory;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.tree.column.Names;
@@ -32,10 +33,12 @@ final class Versions {
   private static final DateTimeFormatter ID_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
+  private record UploadDirectory(Id id, VolumePath path) {}
+
   private final ManagedDirectory disk;
 
   /** A cache, by upload directory. Guarded by this, as is the next field. */
-  private final Map<VolumePath, Long> usageByDirectory = new HashMap<>();
+  private final Map<UploadDirectory, Long> usageByDirectory = new HashMap<>();
 
   private long lastIdMillis;
 
@@ -61,16 +64,29 @@ final class Versions {
     return UploadPaths.isBelow(path, ROOT);
   }
 
-  /** Counts the version {@code id} of {@code path}, if the change has created it. Never fails. */
-  synchronized void addUsage(String id, VolumePath path) {
+  /** Counts the version that {@code change} has created, if any. Never fails. */
+  synchronized void addUsage(FileChange change) {
+    VolumePath versionPath =
+        switch (change) {
+          case FileChange.Put put -> put.versionPath();
+          case FileChange.Move move ->
+              isVersionPath(move.path()) ? move.path() : move.versionPath();
+          default -> null;
+        };
+    if (versionPath == null) {
+      return;
+    }
+    String id = versionPath.getNames().get(ROOT.getNames().size()).toString();
+    VolumePath path =
+        UploadPaths.rebasePath(versionPath, getPath(id, VolumePath.ROOT), VolumePath.ROOT);
     try {
       usageByDirectory.replaceAll((directory, usage) ->
-          UploadPaths.isBelow(path, directory) ? usage + measureUsage(id, path) : usage);
+          UploadPaths.isBelow(path, directory.path()) ? usage + measureUsage(id, path) : usage);
     } catch (HometreeException measuredLater) {
       usageByDirectory.clear();
     }
     // A deleted ancestor takes the upload directory's files with it.
-    usageByDirectory.keySet().removeIf(cached -> UploadPaths.isAtOrBelow(cached, path));
+    usageByDirectory.keySet().removeIf(cached -> UploadPaths.isAtOrBelow(cached.path(), path));
   }
 
   /** Forgets the cached usage, since another host of the drive or a person may have changed it. */
@@ -78,10 +94,30 @@ final class Versions {
     usageByDirectory.clear();
   }
 
-  /** Returns what the versions of the entries below {@code directory} count towards a quota. */
-  synchronized long getUsage(VolumePath directory) {
+  /**
+   * Returns what the versions below {@code path}, and below the former paths of its record {@code
+   * directory}, count towards a quota. {@code directory} is NONE if there is no record.
+   */
+  synchronized long getUsage(Id directory, VolumePath path) {
     return usageByDirectory.computeIfAbsent(
-        directory, _ -> listIds().stream().mapToLong(id -> measureUsage(id, directory)).sum());
+        new UploadDirectory(directory, path), this::measureDirectory);
+  }
+
+  private long measureDirectory(UploadDirectory directory) {
+    if (directory.id().isNone()) {
+      return listIds().stream().mapToLong(id -> measureUsage(id, directory.path())).sum();
+    }
+    UploadDirectoryHistory history = new UploadDirectoryHistory(disk, directory.id());
+    if (!history.endsWith(directory.path())) {
+      history.addPath(createId(), directory.path());
+    }
+    long usage = 0;
+    for (String id : listIds()) {
+      for (VolumePath path : history.listPathsSince(id)) {
+        usage += measureUsage(id, path);
+      }
+    }
+    return usage;
   }
 
   /**

@@ -33,6 +33,12 @@ final class VolumeRecords {
     return id == null ? null : Records.findLiveWinner(snapshot, id);
   }
 
+  /** Returns the record of the entry {@code path}, or NONE. */
+  Id findId(VolumePath path) {
+    Revision entry = findEntry(path);
+    return entry == null ? Id.NONE : entry.key().subject();
+  }
+
   @Nullable VolumePath findPath(int row) {
     return Records.findPath(snapshot, volume, Records.getId(snapshot.getTable(), row));
   }

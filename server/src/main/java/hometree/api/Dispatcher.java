@@ -14,6 +14,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.node.SessionGate;
 import hometree.replica.Replica;
+import hometree.webdav.WebDavEndpoints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,8 +39,11 @@ final class Dispatcher extends Handler.Abstract {
 
   private static final long MAX_UNAUTHORIZED_DISCARD_BYTES = 2L << 20;
 
-  /** The sender of a bundle that is too large for this device must still get the response. */
-  private static final long MAX_AUTHORIZED_DISCARD_BYTES = 1L << 30;
+  /**
+   * The sender of a bundle that is too large for this device must still get the response, and so
+   * must a WebDAV client that sends its password only after the 401 for a whole upload.
+   */
+  private static final long MAX_UPLOAD_DISCARD_BYTES = 1L << 30;
 
   /** With these, a paired client follows and ends a recovery. They reveal no name during it. */
   private static final Set<String> RECOVERY_ROUTES = Set.of("GET /v1/status", "POST /v1/bundle");
@@ -111,6 +115,10 @@ final class Dispatcher extends Handler.Abstract {
       String path = RequestGuard.getRoutePath(request);
       Route route = routes.resolveRoute(request.getMethod(), path);
       routePath = route.path();
+      if (routePath.equals(WebDavEndpoints.ROUTE_PATH)
+          && Set.of("PUT", "POST").contains(route.method())) {
+        callback = discardBodyBefore(completion, request, MAX_UPLOAD_DISCARD_BYTES);
+      }
       Grant grant = authorizeRequest(request, route);
       guard.renewCookie(request, response);
       if (route.requiredRole() != Route.Role.ANONYMOUS) {
@@ -120,7 +128,7 @@ final class Dispatcher extends Handler.Abstract {
         }
         session =
             () -> sessions.issueToken(requestToken, ContentSender.findServedRevision(response));
-        callback = discardBodyBefore(completion, request, MAX_AUTHORIZED_DISCARD_BYTES);
+        callback = discardBodyBefore(completion, request, MAX_UPLOAD_DISCARD_BYTES);
       }
       if (!Set.of("GET", "HEAD", "PROPFIND").contains(request.getMethod())) {
         session = sessions.witnessChanges(session);

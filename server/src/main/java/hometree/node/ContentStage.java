@@ -59,7 +59,7 @@ record ContentStage(
                     replica,
                     tree,
                     content,
-                    volumes.managedVolumes()::findBackupDirectory,
+                    volumes.managedVolumes()::findReadableDirectory,
                     file -> !evictor.selectWithdrawn(List.of(file)).isEmpty(),
                     () -> peers.allows(Capability.RECORD),
                     peers.meteredLink()::isMetered,

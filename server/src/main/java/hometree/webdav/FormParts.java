@@ -152,7 +152,8 @@ final class FormParts {
       if (events.remove() instanceof PartStart part) {
         if (part.fileName() != null && !part.fileName().isEmpty()) {
           file = VerifiedBodies.verifyBody(part.headers()::get, new PartContent());
-          return removeDirectories(part.fileName());
+          // Browsers and curl escape a quote in this way, and no other printable character.
+          return removeDirectories(part.fileName()).replace("%22", "\"");
         }
         startUnnamedPart(part.headers());
       }

@@ -31,7 +31,7 @@ import org.eclipse.jetty.http.HttpStatus;
 public final class WebDavEndpoints implements Endpoints {
   static final String PREFIX = "/dav";
   static final String READ_METHODS = "GET, HEAD, OPTIONS, PROPFIND";
-  static final String ROUTE_PATH = PREFIX + "/*";
+  public static final String ROUTE_PATH = PREFIX + "/*";
   private static final String XML_TYPE = "application/xml; charset=utf-8";
   private static final String FINITE_DEPTH_ERROR =
       "<?xml version=\"1.0\" encoding=\"utf-8\"?><error xmlns=\"DAV:\"><propfind-finite-depth/></error>";

@@ -1,8 +1,13 @@
 package hometree.webdav;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.math.BigDecimal;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,7 +33,7 @@ final class WriteHeaders {
 
   /** Returns the names in {@code Destination}. Its host is ignored, since a proxy may change it. */
   static List<String> parseDestination(@Nullable String header) {
-    Matcher match = DESTINATION.matcher(String.valueOf(header));
+    Matcher match = DESTINATION.matcher(decodeUtf8(String.valueOf(header)));
     List<String> names =
         match.matches() ? WebDavEndpoints.decodeSegments(match.group(1)) : List.of();
     if (names.isEmpty()
@@ -38,5 +43,17 @@ final class WriteHeaders {
           "Destination is \"%s\"; expected the address of an entry below /dav/".formatted(header));
     }
     return names;
+  }
+
+  /** Jetty reads a header as ISO 8859-1, but clients that omit percent-encoding send UTF-8. */
+  private static String decodeUtf8(String header) {
+    try {
+      return UTF_8
+          .newDecoder()
+          .decode(ISO_8859_1.newEncoder().encode(CharBuffer.wrap(header)))
+          .toString();
+    } catch (CharacterCodingException e) {
+      return header;
+    }
   }
 }

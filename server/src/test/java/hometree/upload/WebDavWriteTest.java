@@ -146,6 +146,25 @@ class WebDavWriteTest extends UploadFixture {
   }
 
   @Test
+  void formNameWithAnEscapedQuoteAndDestinationInUtf8AreDecoded() throws IOException {
+    assertThat(postForm(client, formatPart("filename=\"%22é%22 100%25.txt\"", "text")))
+        .isEqualTo(200);
+    assertThat(disk.toFile().list()).containsExactly("\"é\" 100%25.txt");
+
+    try (Socket socket = laptop.openSocket()) {
+      String request =
+          "MOVE %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nDestination: %s\r\n\r\n"
+              .formatted(
+                  getUrl("%22%C3%A9%22%20100%2525.txt"),
+                  laptop.server().getToken(),
+                  getUrl("à写真.txt"));
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 201");
+    }
+    assertThat(disk.toFile().list()).containsExactly("à写真.txt");
+  }
+
+  @Test
   void replacementKeepsIdAndAnnotationsAndItsVersionCanBeRestored() {
     TestClient sameTime = client.withHeader("X-OC-Mtime", "1563105600");
     sameTime.send("PUT", getUrl("a.txt"), "first");

@@ -1,6 +1,7 @@
 package hometree.cli.output;
 
 import hometree.store.DirectorySync;
+import hometree.store.FileTimes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Set;
@@ -70,12 +70,7 @@ public final class OutputFile implements Closeable {
   }
 
   public void setModified(Instant modified) throws IOException {
-    // On Unix, the JDK replaces a time before 1970 that has a fraction of a second with the epoch.
-    Instant time =
-        modified.isBefore(Instant.EPOCH)
-            ? Instant.ofEpochSecond(modified.getEpochSecond())
-            : modified;
-    Files.setLastModifiedTime(temporary, FileTime.from(time));
+    Files.setLastModifiedTime(temporary, FileTimes.toStorableTime(modified));
   }
 
   /** Syncs the bytes and renames the file. The caller then syncs its directory. */

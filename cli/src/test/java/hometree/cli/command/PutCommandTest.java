@@ -8,12 +8,14 @@ import hometree.api.TestClient;
 import hometree.api.TestDevice;
 import hometree.cli.client.FileUpload;
 import hometree.cli.output.Terminal;
+import hometree.testing.KnownIssues;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +123,20 @@ class PutCommandTest {
       assertThat(summary.path("sent_bytes").asLong())
           .isEqualTo((name.equals("own.mov") ? 1L : 2L) * fileContent.length() - 1000);
     }
+  }
+
+  @Test
+  void privateFileKeepsItsPermissions() throws IOException {
+    Path file = Files.writeString(source.resolve("diary.txt"), "text");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
+    runCommand(0, "put", file.toString(), INBOX);
+    String stored =
+        PosixFilePermissions.toString(
+            Files.getPosixFilePermissions(disk.resolve("inbox/diary.txt")));
+
+    KnownIssues.expectFailure(
+        "stored permissions",
+        () -> assertThat(stored).as("stored permissions").isEqualTo("rwx------"));
   }
 
   @Test

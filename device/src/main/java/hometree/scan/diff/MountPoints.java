@@ -8,6 +8,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.volume.RecordedFiles;
@@ -22,7 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * mount points. The baselines have that flag too, but a restore, a salvage or a reinstallation
  * loses them.
  */
-final class MountPoints {
+public final class MountPoints {
   private MountPoints() {}
 
   /** Returns whether {@code directory} was a mount point when it was last scanned. */
@@ -30,6 +31,19 @@ final class MountPoints {
     Baseline baseline = context.baselines().find(directory);
     return (baseline != null && baseline.hasFlag(Baseline.MOUNT_POINT))
         || hasProperty(context.getSnapshot(), directory);
+  }
+
+  /**
+   * Returns whether {@code directory}, at {@code path}, lacks the disk that it had. Thread-safe.
+   */
+  public static boolean isUnmounted(
+      ScanContext context, VolumeFileSystem fileSystem, Id directory, VolumePath path) {
+    if (!wasMountPoint(context, directory)) {
+      return false;
+    }
+    FileStatus status = fileSystem.tryReadStatus(path);
+    FileStatus parent = fileSystem.tryReadStatus(path.getParent());
+    return status == null || parent == null || status.mountId() == parent.mountId();
   }
 
   /** Returns false, and reports why, if {@code entry} hides the recorded directory {@code id}. */

@@ -200,12 +200,17 @@ public final class IgnoreRules {
 
   /** Returns whether {@code file} or one of its ancestors is ignored. */
   public boolean isFileExcluded(VolumePath file) throws IOException {
+    return isEntryExcluded(file, /* isDirectory= */ false);
+  }
+
+  /** Returns whether {@code entry} or one of its ancestors is ignored. */
+  public boolean isEntryExcluded(VolumePath entry, boolean isDirectory) throws IOException {
     VolumePath path = VolumePath.ROOT;
     IgnoreScope scope = null;
-    for (FileName name : file.getNames()) {
+    for (FileName name : entry.getNames()) {
       scope = createScope(scope, path, DirectoryTraits.SIGNATURE_NAMES);
       path = path.resolve(name);
-      if (isIgnored(scope, path, !path.equals(file))) {
+      if (isIgnored(scope, path, isDirectory || !path.equals(entry))) {
         return true;
       }
     }

@@ -67,7 +67,8 @@ public final class ManagedFlag {
     }
   }
 
-  static void restoreFile(VolumeFileSystem fileSystem) throws IOException {
+  /** Only for a command on the host that names the directory as managed. */
+  public static void restoreFile(VolumeFileSystem fileSystem) throws IOException {
     fileSystem.createMarkerDirectory();
     fileSystem
         .getMetadataFiles()
@@ -81,7 +82,7 @@ public final class ManagedFlag {
     }
   }
 
-  static boolean hasFile(VolumeFileSystem fileSystem) {
+  public static boolean hasFile(VolumeFileSystem fileSystem) {
     return fileSystem.tryReadStatus(
             VolumePath.parse(VolumeFileSystem.MARKER_DIRECTORY + "/" + FILE_NAME))
         != null;

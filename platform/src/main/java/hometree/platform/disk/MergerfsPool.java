@@ -11,8 +11,10 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -77,6 +79,30 @@ public final class MergerfsPool {
             .map(MountTable::parsePath)
             .filter(path -> Files.isDirectory(path) && Files.isReadable(path))
             .toList();
+  }
+
+  /**
+   * Creates {@code directory} and its ancestors, with their permissions, on the branch that holds
+   * {@code entry}. Returns false outside a pool.
+   */
+  public static boolean cloneDirectory(Path directory, Path entry) throws IOException {
+    String branch = tryReadAttribute(entry, "basepath");
+    String relativePath = tryReadAttribute(directory, "relpath");
+    if (branch == null || relativePath == null) {
+      return false;
+    }
+    Path suffix = Path.of("/").relativize(MountTable.parsePath(relativePath));
+    Path clone = MountTable.parsePath(branch);
+    int remainingCount = suffix.getNameCount();
+    for (Path name : suffix) {
+      clone = clone.resolve(name);
+      remainingCount--;
+      if (!Files.isDirectory(clone, LinkOption.NOFOLLOW_LINKS)) {
+        Path original = directory.resolve("../".repeat(remainingCount) + ".");
+        Files.copy(original, clone, StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+    return true;
   }
 
   /** Other file systems fail to return the attribute in various ways. */

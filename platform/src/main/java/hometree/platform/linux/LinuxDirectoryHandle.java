@@ -10,6 +10,7 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.store.DirectorySync;
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
@@ -38,6 +39,21 @@ final class LinuxDirectoryHandle extends PathDirectoryHandle {
   @Override
   public DirectoryHandle openChild(FileName name) throws IOException {
     return openAt(descriptor, name.bytes(), O_NOFOLLOW);
+  }
+
+  /** By default, mergerfs renames only into a directory that the entry's own branch has. */
+  @Override
+  public void renameEntry(FileName name, DirectoryHandle target, FileName targetName)
+      throws IOException {
+    try {
+      super.renameEntry(name, target, targetName);
+    } catch (AtomicMoveNotSupportedException crossesDisks) {
+      if (!MergerfsPool.cloneDirectory(
+          ((LinuxDirectoryHandle) target).getDirectory(), resolvePath(name))) {
+        throw crossesDisks;
+      }
+      super.renameEntry(name, target, targetName);
+    }
   }
 
   /** After any other error, the caller's plain rename reports the cause in the JDK's words. */
