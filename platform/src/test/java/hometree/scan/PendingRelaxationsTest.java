@@ -2,10 +2,12 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.testing.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Deque;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -60,7 +62,33 @@ class PendingRelaxationsTest extends ScanTestBase {
     assertThat(laptop.listEntries()).containsOnlyKeys("Private", "Private/secret");
   }
 
-  private static boolean isCounting() {
+  @Test
+  void filesThatArriveBeforeTheirIgnoreFileAreNotShared() throws IOException {
+    attachFiles("letter");
+    writeFile("Project/secret", "private");
+    laptop.rescan();
+    Set<String> pathsDuringCopy = laptop.listEntries().keySet();
+    writeFile("Project/.hometreeignore", "secret");
+    laptop.rescan();
+
+    assertThat(laptop.listEntries()).doesNotContainKey("Project/secret");
+    KnownIssues.expectFailure(
+        "not to contain", () -> assertThat(pathsDuringCopy).doesNotContain("Project/secret"));
+  }
+
+  @Test
+  void deletionThatPausesAfterTheIgnoreFileSharesNothing() throws IOException {
+    writeFile("Project/.hometreeignore", "secret");
+    attachFiles("Project/secret");
+    Files.delete(disk.resolve("Project/.hometreeignore"));
+    laptop.rescan();
+
+    Set<String> pathsDuringPause = laptop.listEntries().keySet();
+    KnownIssues.expectFailure(
+        "not to contain", () -> assertThat(pathsDuringPause).doesNotContain("Project/secret"));
+  }
+
+  static boolean isCounting() {
     return StackWalker.getInstance()
         .walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith("SubtreeSize")));
   }
