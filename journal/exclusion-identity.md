@@ -45,5 +45,5 @@ A rescan of 20,000 directories with 60,000 files, as the median of seven, in thr
 
 ## What remains
 
-- A running device shares the target of a move to another file system if the move also renames it, or if the target is a Btrfs subvolume without its own mount. It cannot be told from a copy.
-- A directory that is copied into a volume shows the files that arrive before its ignore file.
+- A running device shares the target of a move to another file system after [some stalls](bugs/stalled-move-shares-excluded-directory.md), or if the target is a Btrfs subvolume without its own mount. It cannot be told from a copy.
+- A directory that is copied into a volume shows [the files that arrive before its ignore file](bugs/files-are-listed-without-their-ignore-file.md).

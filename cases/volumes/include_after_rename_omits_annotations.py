@@ -4,11 +4,10 @@ Promise: "`volume include` with its old or present path brings it back with its 
 Trigger: an excluded directory is renamed, and its files get new inode numbers. Here the volume is copied to a new disk
 with `cp -a`; on exFAT, any new mount does it. Either change alone keeps the annotations, and the exclusion itself
 follows both.
-Cause (inferred from the code): the included entries get new IDs, and MatchVetoes.isVetoed lets an excluded entry pass
-its annotations only to a candidate at its recorded path, which is the one before the rename.
+Cause: the included entries get new IDs, and an excluded entry passed its annotations only to a candidate at its
+recorded path, which is the one before the rename.
 --control does not rename the directory.
 """
-# Expected failure: expected the notes ['diary.txt', 'tax/2025.txt']
 
 import shutil
 import time

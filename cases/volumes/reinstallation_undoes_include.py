@@ -3,12 +3,10 @@
 Promise: a saved change is never lost (B1), and `volume include` shares the directory again (docs/volumes.md, VOL9).
 Trigger: the volume ~/Documents, with an excluded directory, is replaced by a volume for ~, which inherits the
 exclusion. The directory is included. The device is later reinstalled, and adds the same volume.
-Cause (inferred from the code): Documents/.hometree/excluded stays on the disk, and only a receipt in the local store
-(InheritedList.createReceipt) says that it was inherited already. ExclusionList.inheritNestedLists adopts it again on
-any device without that receipt.
+Cause: Documents/.hometree/excluded stays on the disk, and only a receipt in the local store said that it was inherited
+already. Any device without that receipt adopted it again.
 --control excludes the directory in the volume for ~ itself.
 """
-# Expected failure: expected the NAS to list ['Documents', 'Documents/Wedding', 'Documents/Wedding/plan.txt',
 
 from household import wait_for_convergence, wait_until
 from operator_support import IS_CONTROL, Household, run_case

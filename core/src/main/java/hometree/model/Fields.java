@@ -66,6 +66,18 @@ public final class Fields {
   /** On a volume: the directories that a person has excluded; binary. */
   public static final String EXCLUDED_DIRECTORIES = "excluded_directories";
 
+  /**
+   * On a volume, followed by the revision of another volume's {@link #EXCLUDED_DIRECTORIES} and the
+   * identity of one of them: the volume has inherited that exclusion. The value is empty.
+   */
+  public static final String INHERITED_EXCLUSION_PREFIX = "inherited_exclusion:";
+
+  /**
+   * On a volume, followed by a hash of the path at which a directory was excluded: the paths that
+   * it had when it was included again; binary.
+   */
+  public static final String INCLUDED_PATHS_PREFIX = "included_paths:";
+
   /** On a volume: the classes of files that its hosts may share; binary. Absent means all. */
   public static final String SHARED_CLASSES = "shared_classes";
 

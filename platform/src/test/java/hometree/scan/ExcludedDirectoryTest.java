@@ -7,6 +7,8 @@ import hometree.model.Id;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ExcludedDirectory;
+import hometree.scan.ignore.ExclusionList;
+import hometree.scan.ignore.IncludedPaths;
 import hometree.scan.record.Records;
 import hometree.store.KeyValueStore;
 import java.io.IOException;
@@ -258,6 +260,49 @@ class ExcludedDirectoryTest extends ScanTestBase {
     volume = laptop.addVolume(root, "disk", false).id();
     assertThat(Records.listChildRows(laptop.replica.getSnapshot(), volume).size())
         .isEqualTo(entryCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "9, 0", "9, 8"})
+  void replacementDiskWithAPartialCopyKeepsTheExclusion(int fileCount, int copiedIndex)
+      throws IOException {
+    for (int i = 0; i < fileCount; i++) {
+      writeFile("Private/" + i, "secret");
+    }
+    volume = attachFiles("shared").id();
+    excludeDirectory("Private");
+    laptop.volumes.removeVolume("disk");
+    Path root = Files.createDirectories(disk.resolveSibling("new disk/Private")).getParent();
+    Files.writeString(root.resolve("Private/" + copiedIndex), "sec");
+    Files.writeString(root.resolve("Warranty.pdf"), "public");
+
+    volume = laptop.addVolume(root, "disk", false).id();
+    assertThat(Records.listChildRows(laptop.replica.getSnapshot(), volume).size()).isOne();
+  }
+
+  @Test
+  void renamedDirectoryWithNewInodesIsIncludedWithItsTags() throws IOException {
+    volume = attachFiles("Private/a", "shared").id();
+    laptop.addTag(laptop.getId("Private/a"), "kept");
+    laptop.rescan();
+    excludeDirectory("Private");
+    copyDirectory("Private", "Copy");
+    laptop.rescan();
+    copyDirectory("Private", "Renamed");
+    deleteTree(disk.resolve("Private"));
+    laptop.rescan();
+    assertThat(listPaths()).containsExactlyInAnyOrder("Copy", "Copy/a", "shared");
+
+    List<ExclusionList.Location> locations =
+        new ExclusionList(laptop.replica, volume, disk, laptop.fileSystems.apply(disk))
+            .listLocations();
+    laptop.replica.write(transaction -> {
+      IncludedPaths.recordMoves(transaction, volume, locations);
+      return ExcludedDirectory.updateAll(transaction, volume, Set::clear);
+    });
+    laptop.rescan();
+    assertThat(laptop.listTags(laptop.getId("Renamed/a"))).containsExactly("kept");
+    assertThat(laptop.listTags(laptop.getId("Copy/a"))).isEmpty();
   }
 
   @Test

@@ -55,6 +55,8 @@ public final class TestDevice implements AutoCloseable {
 
   volatile Duration clockOffset = Duration.ZERO;
 
+  volatile Duration monotonicClockOffset = Duration.ZERO;
+
   /** Ages the unanswered calls to a volume whose root is named "blocking". */
   volatile Duration diskClockOffset = Duration.ZERO;
 
@@ -89,6 +91,11 @@ public final class TestDevice implements AutoCloseable {
               @Override
               public long getWallClockMillis() {
                 return super.getWallClockMillis() + clockOffset.toMillis();
+              }
+
+              @Override
+              public long getMonotonicNanos() {
+                return super.getMonotonicNanos() + monotonicClockOffset.toNanos();
               }
 
               @Override

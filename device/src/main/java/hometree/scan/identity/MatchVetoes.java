@@ -14,6 +14,7 @@ import hometree.model.Volume;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.Matches.Evidence;
+import hometree.scan.ignore.IncludedPaths;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Exclusions;
@@ -209,8 +210,13 @@ final class MatchVetoes {
         volume == null
             || !household.isActive(volume.host())
             || household.retiredVolumes().contains(source.volume());
-    return anchor != null
-        && (hasVolumeEnded || anchor.getVolume().equals(source.volume()))
-        && source.path().equals(Source.parsePath(anchor.getPath()));
+    if (anchor == null || !(hasVolumeEnded || anchor.getVolume().equals(source.volume()))) {
+      return false;
+    }
+    VolumePath path = Source.parsePath(anchor.getPath());
+    return path != null
+        && (path.equals(source.path())
+            || IncludedPaths.hasMovedTo(
+                context.snapshot(), source.volume(), source.path(), source.deletionMillis(), path));
   }
 }

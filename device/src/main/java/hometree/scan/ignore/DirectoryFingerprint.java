@@ -170,6 +170,29 @@ record DirectoryFingerprint(
         && StoredPaths.hasStoredSpelling(fileSystem, path.getParent());
   }
 
+  /**
+   * Returns whether the directory at {@link #path} may have some of the files. Only a sample below
+   * its maximum size can refute that, because it has every file of the top level.
+   */
+  boolean mayHavePartialCopyInPlace(VolumeFileSystem fileSystem) {
+    if (sample.isEmpty()
+        || sample.size() == MAX_SAMPLED_FILES
+        || sample.stream()
+            .anyMatch(file ->
+                fileSystem.tryReadStatus(path.resolve(file.relativePath.getNames().getFirst()))
+                    != null)) {
+      return true;
+    }
+    try {
+      // A copying program gives an unfinished file a name with a leading dot.
+      return readSample(fileSystem, path).stream()
+          .map(SampledFile::relativePath)
+          .noneMatch(file -> file.getParent().isRoot() && !file.toString().startsWith("."));
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
   boolean hasMostSampledFiles(VolumeFileSystem fileSystem, VolumePath directory) {
     return hasFiles(fileSystem, directory, sample.size() / 2 + 1);
   }

@@ -30,13 +30,17 @@ record EarlierVolumes(
   /** A volume that {@code isNew} may be the disk of an earlier one, at any other mount point. */
   List<InheritedList> listInheritedLists(boolean isNew) {
     List<InheritedList> lists = new ArrayList<>();
+    Set<ExcludedDirectory> sampled = new HashSet<>();
     for (OtherList other : local.listOtherLists()) {
       // Another disk may be mounted where the other volume was, so the fingerprints must match.
       lists.add(
           InheritedList.rebaseContent(other.content(), other.rootNames(), local.getRootNames())
               .filterTargets(target -> target.fingerprint().isInPlace(fileSystem)));
       if (isNew) {
-        lists.add(relocateContent(other.volume(), other.content(), other.rootNames()));
+        other.content().targets().stream()
+            .filter(target -> !target.fingerprint().sample().isEmpty())
+            .forEach(target -> sampled.add(target.directory()));
+        lists.add(relocateContent(other.volume(), other.content(), other.rootNames(), sampled));
       }
     }
     Map<Id, Volume> volumes = isNew ? snapshot.getHousehold().volumes() : Map.of();
@@ -45,7 +49,8 @@ record EarlierVolumes(
           ExcludedDirectory.listAll(snapshot, other).stream().map(Target::of).toList();
       if (!other.equals(volume) && !targets.isEmpty()) {
         Id revision = ExcludedDirectory.findRevision(snapshot, other);
-        lists.add(relocateContent(other, new Content(other, revision, targets), List.of()));
+        lists.add(
+            relocateContent(other, new Content(other, revision, targets), List.of(), sampled));
       }
     }
     return lists;
@@ -60,15 +65,22 @@ record EarlierVolumes(
         .filterTargets(target -> isNew || hasOriginal(target.fingerprint()));
   }
 
-  private InheritedList relocateContent(Id other, Content content, List<FileName> otherRoot) {
+  /** For the directories in {@code sampled}, only a target with a sample decides about copies. */
+  private InheritedList relocateContent(
+      Id other, Content content, List<FileName> otherRoot, Set<ExcludedDirectory> sampled) {
     boolean isReplacement = replacesVolume(other);
     if (isReplacement && !isUnrelatedRoot(other, content)) {
       return new InheritedList(content.revision(), content.targets());
     }
     List<Target> targets = new ArrayList<>();
     for (Target target : content.targets()) {
-      // A new disk can come with files of its own, and receive the former ones later.
-      if (isReplacement && fileSystem.tryReadStatus(target.fingerprint().path()) == null) {
+      boolean isSampledElsewhere =
+          target.fingerprint().sample().isEmpty() && sampled.contains(target.directory());
+      // A new disk can come with files of its own, and with any part of the former ones.
+      if (isReplacement
+          && (fileSystem.tryReadStatus(target.fingerprint().path()) == null
+              || (!isSampledElsewhere
+                  && target.fingerprint().mayHavePartialCopyInPlace(fileSystem)))) {
         targets.add(target);
         continue;
       }

@@ -186,13 +186,13 @@ public final class ExclusionList {
   }
 
   private void inheritTargets(InheritedList list) {
-    List<Target> targets = list.listNewTargets(replica.getStore(), volume);
+    List<Target> targets = list.listNewTargets(replica, volume);
     if (targets.isEmpty()) {
       return;
     }
     Id revision =
         replica.write(transaction -> {
-          targets.forEach(target -> transaction.putLocal(list.createReceipt(volume, target)));
+          targets.forEach(target -> list.putReceipt(transaction, volume, target));
           return ExcludedDirectory.updateAll(
               transaction,
               volume,
@@ -246,7 +246,7 @@ public final class ExclusionList {
       InheritedList list =
           InheritedList.rebaseContent(
               decodeFile(readNestedFile(path), path + "/"), path.getNames(), List.of());
-      List<Target> added = list.listNewTargets(replica.getStore(), volume);
+      List<Target> added = list.listNewTargets(replica, volume);
       if (added.isEmpty()) {
         // The list may have been inherited since this matcher was created.
         return list.targets().isEmpty() ? this : addTargets(createMatcher(shared).targets);
@@ -260,7 +260,16 @@ public final class ExclusionList {
           shared, Stream.concat(targets.stream(), added.stream()).distinct().toList());
     }
 
-    boolean isExcluded(VolumePath path) {
+    /** Returns a matcher that knows where the targets are now. */
+    Matcher refreshLocations() {
+      return createMatcher(shared, targets);
+    }
+
+    boolean hasTargets() {
+      return !targets.isEmpty();
+    }
+
+    boolean isExcluded(VolumePath path, PendingRelaxations relaxations) {
       FileStatus status = targets.isEmpty() ? null : fileSystem.tryReadStatus(path);
       boolean isExcluded = false;
       for (Target target : targets) {
@@ -274,7 +283,9 @@ public final class ExclusionList {
         boolean isTarget =
             isAtPath
                 || match == Match.SAME
-                || (status != null && match == Match.POSSIBLE && !isShared(target, path, status));
+                || (status != null
+                    && match == Match.POSSIBLE
+                    && (relaxations.isUndecided(path) || !isShared(target, path, status)));
         if (status != null && status.isDirectory() && isTarget) {
           boolean isSame =
               match == Match.SAME
@@ -301,7 +312,7 @@ public final class ExclusionList {
       FileStatus status = mountsByTarget.isEmpty() ? null : fileSystem.tryReadStatus(path);
       if (status == null
           || mountsByTarget.values().stream().allMatch(mount -> mount == status.mountId())
-          || shared.hasRecord(path, status)) {
+          || (shared.hasRecord(path, status) && !relaxations.isUndecided(path))) {
         return false;
       }
       Map<VolumePath, Map<FileName, FileStatus>> listings = new HashMap<>();

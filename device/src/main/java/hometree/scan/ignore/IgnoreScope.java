@@ -44,6 +44,9 @@ public final class IgnoreScope {
   /** Computed on first use, because it can take a system call for each signature name. */
   private volatile @Nullable Boolean isHome;
 
+  /** Computed for the first file, which is then on the disk to be compared. */
+  private volatile @Nullable Boolean isInMoveTarget;
+
   IgnoreScope(IgnoreRules rules, @Nullable IgnoreScope parent, DirectoryTraits traits)
       throws IOException {
     this.rules = rules;
@@ -100,7 +103,7 @@ public final class IgnoreScope {
         || traits.holdsApiAddress(name)) {
       return HOMETREE;
     }
-    if (isDirectory && isExcluded(directory.resolve(name))) {
+    if (isDirectory ? isExcluded(exclusions, directory.resolve(name)) : isInMoveTarget(name)) {
       return IgnoreReason.EXCLUDED;
     }
     return switch (matchIgnoreFiles(name, isDirectory)) {
@@ -132,10 +135,34 @@ public final class IgnoreScope {
                     && isHome())));
   }
 
-  private boolean isExcluded(VolumePath directory) {
-    return exclusions.isExcluded(directory)
-        || exclusions.mayReceiveTarget(
-            directory, rules.relaxations, rules.isManaged.getAsBoolean());
+  private boolean isExcluded(ExclusionList.Matcher matcher, VolumePath directory) {
+    return matcher.isExcluded(directory, rules.relaxations)
+        || matcher.mayReceiveTarget(directory, rules.relaxations, rules.isManaged.getAsBoolean());
+  }
+
+  /** Tests the ancestors of the file {@code name} again that were shared while they had none. */
+  private boolean isInMoveTarget(FileName name) {
+    Boolean result = isInMoveTarget;
+    if (result == null) {
+      List<VolumePath> undecided = new ArrayList<>();
+      for (VolumePath path = traits.path();
+          exclusions.hasTargets() && !path.isRoot();
+          path = path.getParent()) {
+        if (rules.relaxations.isUndecided(path)) {
+          undecided.add(path);
+        }
+      }
+      if (!undecided.isEmpty()
+          && traits.fileSystem().tryReadStatus(traits.path().resolve(name)) == null) {
+        return false;
+      }
+      result = undecided.stream().anyMatch(path -> isExcluded(exclusions.refreshLocations(), path));
+      if (!result) {
+        undecided.forEach(rules.relaxations::markDecided);
+      }
+      isInMoveTarget = result;
+    }
+    return result;
   }
 
   /** Returns whether the directory has the trait {@code kind}, or has just lost it. */

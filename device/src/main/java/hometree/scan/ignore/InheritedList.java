@@ -1,13 +1,17 @@
 package hometree.scan.ignore;
 
 import hometree.codec.ByteWriter;
+import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
+import hometree.replica.Replica;
+import hometree.replica.Transaction;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ExclusionList.Content;
 import hometree.scan.ignore.ExclusionList.Target;
-import hometree.store.KeyValueStore;
-import hometree.store.KeyValueStore.Mutation;
 import hometree.store.LocalKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,16 +43,29 @@ record InheritedList(Id revision, List<Target> targets) {
     return new InheritedList(revision, targets.stream().filter(filter).toList());
   }
 
-  /** Returns the targets that {@code volume} has not inherited yet. */
-  List<Target> listNewTargets(KeyValueStore store, Id volume) {
+  /** Returns the targets that {@code volume} has not inherited yet, on any host. */
+  List<Target> listNewTargets(Replica replica, Id volume) {
     return targets.stream()
-        .filter(target -> store.get(createReceipt(volume, target).key()) == null)
+        .filter(target ->
+            replica.getSnapshot().findWinner(createReceiptKey(volume, target)) == null
+                && replica.getStore().get(createLocalReceiptKey(volume, target)) == null)
         .toList();
   }
 
-  /** Returns the entry that makes a later {@code volume include} of {@code target} last. */
-  Mutation createReceipt(Id volume, Target target) {
+  /** Writes the property that makes a later {@code volume include} of {@code target} last. */
+  void putReceipt(Transaction transaction, Id volume, Target target) {
+    transaction.putResolved(
+        createReceiptKey(volume, target), Body.of(RecordType.PROPERTY, Id.NONE, new byte[0]));
+  }
+
+  private RecordKey createReceiptKey(Id volume, Target target) {
+    String identity = Long.toHexString(target.directory().identity());
+    return new RecordKey(volume, Fields.INHERITED_EXCLUSION_PREFIX + revision + ":" + identity);
+  }
+
+  /** Where version 0.4.0 stored the receipt. */
+  private byte[] createLocalReceiptKey(Id volume, Target target) {
     ByteWriter key = LocalKey.INHERITED_EXCLUSIONS.startKey().writeId(volume).writeId(revision);
-    return new Mutation(key.writeLong(target.directory().identity()).toByteArray(), new byte[1]);
+    return key.writeLong(target.directory().identity()).toByteArray();
   }
 }

@@ -22,7 +22,7 @@ public final class PendingRelaxations {
   /** Separates two counts of a directory. */
   private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A partial copy that has not grown for this long is no stalled move. */
+  /** A partial copy under another name that has not grown for this long is no stalled move. */
   private static final long MAX_STALL_NANOS = Duration.ofMinutes(10).toNanos();
 
   /** A move that has stalled may do so again before its deletion, for this many times as long. */
@@ -43,7 +43,9 @@ public final class PendingRelaxations {
     CONTENT_REASON,
     HOME,
     /** No restriction: the directory has turned out not to be the target of a move. */
-    SETTLED_COPY
+    SETTLED_COPY,
+    /** No restriction: the directory was shared before any file could show it to be a target. */
+    UNDECIDED_COPY
   }
 
   private record Key(VolumePath directory, Kind kind) {}
@@ -143,9 +145,25 @@ public final class PendingRelaxations {
     return observations.containsKey(key);
   }
 
+  /** Returns whether a move to {@code directory} may have stalled before its first file. */
+  boolean isUndecided(VolumePath directory) {
+    Retained undecided = findRetained(new Key(directory, Kind.UNDECIDED_COPY));
+    FileStatus status = undecided == null ? null : fileSystem.tryReadStatus(directory);
+    return undecided != null && status != null && undecided.identity == status.identity();
+  }
+
+  /** Records that a file below {@code directory} is shared. */
+  void markDecided(VolumePath directory) {
+    replaceRetained(new Key(directory, Kind.UNDECIDED_COPY), null);
+  }
+
   private void settleDirectory(Key key, Observation observation) {
     FileStatus copy =
         observation.copy == null ? null : fileSystem.tryReadStatus(observation.copy.path());
+    if (copy != null && !observation.hasCopiedFiles) {
+      replaceRetained(
+          new Key(key.directory, Kind.UNDECIDED_COPY), new Retained(copy.identity(), true));
+    }
     replaceRetained(
         key, copy == null ? null : new Retained(copy.identity(), observation.hasCopiedFiles));
     observations.remove(key);
@@ -185,11 +203,12 @@ public final class PendingRelaxations {
       this.hasCopiedFiles = hasCopiedFiles;
     }
 
-    /** The pauses between the counts of a stalled copy double. */
+    /** The pauses between the counts of a stalled copy double, and later grow by an eighth. */
     boolean isDue(long nowNanos) {
+      long stallNanos = previousEndNanos - changeNanos;
       return previous.isEmpty()
           || nowNanos - previousEndNanos
-              >= Math.clamp(previousEndNanos - changeNanos, QUIET_NANOS, MAX_STALL_NANOS / 8);
+              >= Math.clamp(stallNanos, QUIET_NANOS, Math.max(stallNanos, MAX_STALL_NANOS) / 8);
     }
 
     /**
@@ -224,7 +243,7 @@ public final class PendingRelaxations {
       isStalled =
           isQuiet
               && copy != null
-              && quietNanos < MAX_STALL_NANOS
+              && (quietNanos < MAX_STALL_NANOS || (isPartial && copy.hasNameOfSource()))
               && (isPartial || quietNanos < STALL_FACTOR * longestStallNanos)
               && copy.compareContent() == Content.COPIED;
       if (isStalled && isPartial) {

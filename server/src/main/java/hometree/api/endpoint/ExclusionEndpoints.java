@@ -15,6 +15,7 @@ import hometree.scan.ignore.ExcludedDirectory;
 import hometree.scan.ignore.ExclusionList;
 import hometree.scan.ignore.ExclusionList.Location;
 import hometree.scan.ignore.IgnoreFile;
+import hometree.scan.ignore.IncludedPaths;
 import hometree.scan.record.Records;
 import hometree.scan.status.VolumeStatus;
 import hometree.tree.Entry;
@@ -68,7 +69,7 @@ public final class ExclusionEndpoints implements Endpoints {
               : "%s is not a directory: name it in a %s".formatted(treePath, IgnoreFile.NAME));
     }
     ExcludedDirectory directory = ExcludedDirectory.of(path, readStatus(volume, path));
-    updateDirectories(volume, directories -> directories.add(directory));
+    updateDirectories(volume, List.of(), directories -> directories.add(directory));
     exchange.sendSuccess();
   }
 
@@ -128,6 +129,7 @@ public final class ExclusionEndpoints implements Endpoints {
             .toList();
     updateDirectories(
         volume,
+        locations.stream().filter(location -> causes.contains(location.cause())).toList(),
         directories -> {
           directories.removeAll(causes);
           directories.addAll(retained);
@@ -190,9 +192,13 @@ public final class ExclusionEndpoints implements Endpoints {
   }
 
   /** Returns once the tree shows the result; for a waiting volume, once reads observe it. */
-  private void updateDirectories(VolumeStatus volume, Consumer<Set<ExcludedDirectory>> update) {
+  private void updateDirectories(
+      VolumeStatus volume, List<Location> removed, Consumer<Set<ExcludedDirectory>> update) {
     node.getReplica()
-        .write(transaction -> ExcludedDirectory.updateAll(transaction, volume.id(), update));
+        .write(transaction -> {
+          IncludedPaths.recordMoves(transaction, volume.id(), removed);
+          return ExcludedDirectory.updateAll(transaction, volume.id(), update);
+        });
     requireCurrentDisk(node.getVolumeManager().rescanVolume(volume.id().toString()));
   }
 
