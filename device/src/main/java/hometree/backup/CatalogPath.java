@@ -47,7 +47,9 @@ record CatalogPath(String path, List<String> exactNames, Id file) {
       }
       names.add(diskName);
       exactNames.add(diskName);
-      if (!entry.isDirectory() && view.resolve(parentPath).volume().isNone()) {
+      // Without its suffix, the name may mean a namesake that the folder no longer has.
+      boolean hasSuffix = !Names.foldText(treeNames.get(index)).equals(Names.foldText(diskName));
+      if (hasSuffix && !entry.isDirectory() && view.resolve(parentPath).volume().isNone()) {
         file = entry.recordId();
       }
     }
