@@ -48,7 +48,7 @@ type Changes = {
 type ApplyEdit = (
   changes: Changes,
   getBaseRevisions?: () => Record<string, string | null>,
-) => Promise<{ isSaved: boolean; details: Details }>;
+) => Promise<{ isSaved: boolean; isMissing: boolean; details: Details }>;
 
 interface Responses {
   "archive/summary": {
@@ -82,7 +82,7 @@ interface Responses {
   remote: PortMapping;
   "sync/metered": MeteredSetting;
   search: EntryPage;
-  setup: { name: string; has_service: boolean };
+  setup: { name: string; has_service: boolean; enrolment: string | null };
   stat: Details;
   status: Status;
   volumes: { volumes: Volume[]; removed_volumes: Pick<Volume, "id" | "name" | "device">[] };
@@ -128,6 +128,8 @@ interface Entry {
   revision: string | null;
   device: string | null;
   availability: "local" | "cached" | "online" | "offline";
+  /** Added by the page. */
+  backup_host?: string;
   path?: string;
   tags?: string[];
   rating?: string;
@@ -175,7 +177,7 @@ interface MissingEntry {
   type: Entry["type"];
   last_path: string | null;
   successor_path: string | null;
-  reason: "deleted" | "volume_removed" | "not_transferred";
+  reason: "deleted" | "not_shared" | "volume_removed" | "not_transferred";
   values: FieldRevision[];
   suggestions?: MissingSuggestion[];
 }

@@ -27,9 +27,11 @@ public record MissingEntry(
 
   /** Why the annotations are not shown. */
   public enum Reason {
-    /** The entry was deleted, moved out of every volume, or is now ignored. */
+    /** The entry was deleted, or moved out of every volume. */
     DELETED,
     VOLUME_REMOVED,
+    /** It is still on its disk, but excluded or ignored. */
+    NOT_SHARED,
     /** The ID is an alias, and these values never reached its target. */
     NOT_TRANSFERRED
   }

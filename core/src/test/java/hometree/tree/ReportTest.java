@@ -276,6 +276,38 @@ class ReportTest extends TreeFixture {
   }
 
   @Test
+  void countsTheHardLinksOfARetiredDeviceOnce() {
+    for (String name : List.of("c.mov", "d.mov")) {
+      putFingerprint(create(createFileBody(home, name, 1000)), HASHED.withStorage(7, false));
+    }
+    Total total = DiskUsage.measurePath(tree.getView(), "/Devices/laptop", 1).total();
+
+    put(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + LAPTOP), Body.ofText(""));
+
+    assertThat(DiskUsage.measurePath(tree.getView(), "/Devices/laptop", 1).total())
+        .isEqualTo(total);
+    assertThat(locatePath("/Devices/laptop/home/c.mov").sharedFiles()).isEmpty();
+  }
+
+  @Test
+  void nominatesABackupNameByTheKindOfItsOriginal() {
+    int original = createRow("thesis.docx", 4711, 0);
+    int backup = createRow("thesis.docx.bak", 4711, 60_000);
+    createRow("single.docx.bak", 4712, 0);
+    createRow("letter.docx", 4713, 0);
+    createRow("data.bin", 4713, 60_000);
+    TreeView view = tree.getView();
+    CopyCandidates candidates = new CopyCandidates(view.getSnapshot(), view.getColumns());
+
+    assertThat(candidates.findCandidates(row -> row >= original)).containsExactly(original, backup);
+    assertThat(
+            candidates
+                .restrictToSizes(RoaringBitmap.bitmapOf(backup))
+                .findCandidates(row -> row == original))
+        .containsExactly(original);
+  }
+
+  @Test
   void countsDevicesAndFollowsRetirement() {
     assertThat(searchAbsolutePaths("copies:1 size:>0 show:copies"))
         .containsExactlyInAnyOrder(MEDIA + "/old/a.jpg", MEDIA + "/b.pdf", MEDIA + "/old/b.pdf");

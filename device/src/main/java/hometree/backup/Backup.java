@@ -6,6 +6,7 @@ import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
@@ -16,6 +17,7 @@ import hometree.model.Revision;
 import hometree.model.Sha256;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
+import hometree.tree.identity.Exclusions;
 import hometree.tree.name.TreePaths;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -129,8 +131,18 @@ public record Backup(
     return "its managed volume was removed; restore that or add its directory again, or run `hometree backup remove`";
   }
 
-  String describeMissingSource() {
-    return sourcePath + " is no longer in the tree; its copies stay, and nothing expires";
+  String describeMissingSource(ReplicaSnapshot snapshot) {
+    boolean isExcluded = Exclusions.isExcluded(snapshot, getSourceRecordId());
+    return "%s is %s; its copies stay, and nothing expires"
+        .formatted(sourcePath, isExcluded ? "not shared" : "no longer in the tree");
+  }
+
+  /** Returns whether the source is excluded, and {@code viewer} is not its owner. */
+  boolean isSourceWithheld(TreeView view, DeviceId viewer) {
+    ReplicaSnapshot snapshot = view.getSnapshot();
+    return findSource(view) == null
+        && Exclusions.isWithheld(
+            snapshot, snapshot.getTable().findRecord(getSourceRecordId()), viewer);
   }
 
   /** Returns the field of the property that says that this backup holds a file. */

@@ -2,6 +2,7 @@ package hometree.backup;
 
 import hometree.index.Household;
 import hometree.model.Body;
+import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -104,7 +105,10 @@ public final class BackupService implements AutoCloseable {
   /** Returns the backups of {@code path} on the volume of {@code target}; null selects any. */
   public List<BackupStatus> listBackups(@Nullable String path, @Nullable String target) {
     TreeView view = context.tree().getView();
+    DeviceId self = context.replica().getDeviceId();
     return selectBackups(view, path, target).stream()
+        .filter(
+            backup -> path != null || host.isHostOf(backup) || !backup.isSourceWithheld(view, self))
         .map(backup -> BackupStatus.describeBackup(view, context.content(), backup))
         .toList();
   }

@@ -61,7 +61,7 @@ public record BackupStatus(
     Entry source = backup.findSource(view);
     try {
       if (source == null) {
-        report = report.withProblem(backup.describeMissingSource());
+        report = report.withProblem(backup.describeMissingSource(snapshot));
       } else {
         new SourceFiles(view, source).listings.forEach(listing -> rows.or(listing.rows()));
       }

@@ -4,6 +4,9 @@ import hometree.index.Household;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.Volume;
+import hometree.tree.TreeView;
+import hometree.tree.identity.Exclusions;
+import hometree.tree.name.TreePaths;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +18,7 @@ import java.util.function.Function;
  */
 final class Expirer {
   private final BackupContext context;
+  private final String backupId;
   private final Catalog catalog;
   private final Predecessors predecessors;
   private final Consumer<List<FileHistory>> saveHistories;
@@ -28,10 +32,12 @@ final class Expirer {
 
   Expirer(
       BackupContext context,
+      String backupId,
       Catalog catalog,
       Predecessors predecessors,
       Consumer<List<FileHistory>> saveHistories) {
     this.context = context;
+    this.backupId = backupId;
     this.catalog = catalog;
     this.predecessors = predecessors;
     this.saveHistories = saveHistories;
@@ -129,7 +135,7 @@ final class Expirer {
   }
 
   private FileHistory expireSpans(FileHistory history, ClockReadings clocks) {
-    return isSourceLost(context.replica().getSnapshot(), history)
+    return isSourceLost(context.replica().getSnapshot(), history) || isStillUnshared(history)
         ? history
         : history.expireSpans(span -> getRetention().isExpired(span, clocks));
   }
@@ -140,6 +146,25 @@ final class Expirer {
     return !household.volumes().containsKey(history.volume())
         || household.retiredVolumes().contains(history.volume())
         || isOwnerRetired(snapshot, history);
+  }
+
+  /** The mark precedes the deletion, so the result is the same each time a history is counted. */
+  private boolean isExcluded(FileHistory history) {
+    return history.spans().stream().noneMatch(Span::isOpen)
+        && Exclusions.hasMark(context.replica().getSnapshot(), history.file());
+  }
+
+  /** An exclusion raises no alarm, so its copies stay until a file is shared at its path again. */
+  private boolean isStillUnshared(FileHistory history) {
+    if (history.spans().isEmpty() || !isExcluded(history)) {
+      return false;
+    }
+    TreeView view = context.tree().getBackgroundView();
+    Backup backup = Backup.find(view.getSnapshot(), backupId);
+    return backup == null
+        || view.find(
+                TreePaths.joinPath(backup.getCurrentPath(view), history.spans().getLast().path()))
+            == null;
   }
 
   private boolean isRecorded(FileHistory planned) {
@@ -195,7 +220,8 @@ final class Expirer {
 
   private LossCounts countLosses(Function<Id, List<FileHistory>> listAfter) {
     LossCounts losses =
-        new LossCounts(getRetention().getSettledMillis(), catalog.state.completeSinceMillis);
+        new LossCounts(
+            getRetention().getSettledMillis(), catalog.state.completeSinceMillis, this::isExcluded);
     addHistories(listAfter, losses);
     return losses.splitDilutedHours(split -> addHistories(listAfter, split));
   }

@@ -44,19 +44,26 @@ final class LossCounts {
 
   private final long settledMillis;
   private final long startMillis;
+  private final Predicate<FileHistory> isExcluded;
 
   /**
    * @param settledMillis the running time up to which losses do not count
    * @param startMillis files that existed by then count as having always existed
+   * @param isExcluded accepts the files that have ended because their owner stopped sharing them
    */
-  private LossCounts(long settledMillis, long startMillis, Set<Long> splitHours) {
+  private LossCounts(
+      long settledMillis,
+      long startMillis,
+      Predicate<FileHistory> isExcluded,
+      Set<Long> splitHours) {
+    this.isExcluded = isExcluded;
     this.splitHours = splitHours;
     this.settledMillis = settledMillis;
     this.startMillis = startMillis;
   }
 
-  LossCounts(long settledMillis, long startMillis) {
-    this(settledMillis, startMillis, Set.of());
+  LossCounts(long settledMillis, long startMillis, Predicate<FileHistory> isExcluded) {
+    this(settledMillis, startMillis, isExcluded, Set.of());
   }
 
   /**
@@ -79,7 +86,7 @@ final class LossCounts {
     if (hours.equals(splitHours)) {
       return this;
     }
-    LossCounts split = new LossCounts(settledMillis, startMillis, hours);
+    LossCounts split = new LossCounts(settledMillis, startMillis, isExcluded, hours);
     addHistories.accept(split);
     return split;
   }
@@ -93,7 +100,7 @@ final class LossCounts {
         history.spans().stream()
             .dropWhile(span -> !span.isOpen() && !digests.containsKey(span.version()))
             .toList();
-    if (history.isDirectory() || spans.isEmpty()) {
+    if (history.isDirectory() || spans.isEmpty() || isExcluded.test(history)) {
       return;
     }
     SortedSet<Long> lossHours = findLossHours(spans, digests);

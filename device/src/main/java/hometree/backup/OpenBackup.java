@@ -81,7 +81,7 @@ final class OpenBackup implements AutoCloseable {
     planner = new Planner(context, store, backup, this::publishHistories);
     Predecessors predecessors = new Predecessors(context, store.catalog.index, backup.id());
     fetcher = new Fetcher(context, store, predecessors, onProgress);
-    expirer = new Expirer(context, store.catalog, predecessors, this::saveHistories);
+    expirer = new Expirer(context, backup.id(), store.catalog, predecessors, this::saveHistories);
     scrubber = new Scrubber(context, store, onProgress);
     fingerprints = new RetiredFingerprints(context, store);
     volumesOfRetiredDevices = listVolumesOfRetiredDevices();
@@ -147,7 +147,7 @@ final class OpenBackup implements AutoCloseable {
     long startNanos = context.scheduler().getMonotonicNanos();
     TreeView view = context.tree().getBackgroundView();
     Entry source = backup.findSource(view);
-    sourceProblem = source == null ? backup.describeMissingSource() : "";
+    sourceProblem = source == null ? backup.describeMissingSource(view.getSnapshot()) : "";
     try {
       if (source != null) {
         long versionCount = store.catalog.state.versionCount;

@@ -241,8 +241,11 @@ public final class AbortedTransfers {
     long nowMillis = wallClockMillis.getAsLong();
     removeTransfers(each -> each.isExpired(nowMillis));
     Source source = request.getSource();
+    // A response without a byte, as of a file that a save has truncated, leaves nothing to combine.
     List<Transfer> outdated =
-        transfers.stream().filter(each -> each.source.isOutdatedBy(source)).toList();
+        transfers.stream()
+            .filter(each -> each.endPosition > 0 && each.source.isOutdatedBy(source))
+            .toList();
     List<Transfer> unreported =
         outdated.stream()
             .filter(each -> !each.isReported && !each.isSuperseded && each.isRecent(nowMillis))

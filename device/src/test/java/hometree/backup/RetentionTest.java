@@ -198,7 +198,7 @@ class RetentionTest {
   }
 
   private long countUnusualLosses(Map<FileHistory, Integer> countsByHistory) {
-    LossCounts losses = new LossCounts(retention.getSettledMillis(), 1);
+    LossCounts losses = new LossCounts(retention.getSettledMillis(), 1, _ -> false);
     countsByHistory.forEach(losses::countHistory);
     retention.suspendIfUnusual(
         losses.splitDilutedHours(split -> countsByHistory.forEach(split::countHistory)));

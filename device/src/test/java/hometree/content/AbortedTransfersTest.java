@@ -44,6 +44,14 @@ class AbortedTransfersTest extends ContentTestBase {
   }
 
   @Test
+  void responseWithoutAByteRefusesNoRange() {
+    Request request = new Request("curl", "/film", oldRevision, 0, 0, false, false);
+    transfers.finishTransfer(transfers.startTransfer(request), true);
+
+    assertThat(isRefused("curl", newRevision, 0, 1)).isFalse();
+  }
+
+  @Test
   void resumedDownloadIsRememberedUpToItsLastSentByte() {
     transfers.abortTransfer(startTransfer(oldRevision, 0, false), 100);
     transfers.abortTransfer(startTransfer(oldRevision, 100, true), 500);

@@ -1767,7 +1767,7 @@ components:
         type: { enum: [file, directory, symlink] }
         size: { type: [integer, "null"] }
         modified: { type: [string, "null"], format: date-time }
-        reason: { enum: [deleted, volume_removed, not_transferred] }
+        reason: { enum: [deleted, not_shared, volume_removed, not_transferred] }
         successor_path: { type: [string, "null"], description: "For `not_transferred`, the entry that the values never reached" }
         suggestions:
           description: Up to three existing entries, the best first. Empty unless requested

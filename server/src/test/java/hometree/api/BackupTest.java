@@ -210,6 +210,34 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
+  void excludedSourceIsNamedOnlyByItsOwnerAndTheHost() throws IOException {
+    writeFile("private/diary.txt", "secret");
+    try (TestDevice desktop = nas.enrolDevice(root.resolve("desktop"), "desktop")) {
+      addBackup(DOCS + "/private");
+      waitUntil("the desktop lists the backup", () -> getBackup(desktop).has("path"));
+      String edit =
+          "{'edits':[{'id':'%s','add_tags':['mine']}]}"
+              .formatted(laptop.node().getTree().getView().resolve(DOCS + "/private").id());
+      laptop.getClient().sendJson("POST", "/v1/edits", edit).requireJson();
+
+      laptop
+          .getClient()
+          .send("POST", "/v1/volumes/exclude?path=" + DOCS + "/private", "")
+          .requireJson();
+
+      waitUntil("the desktop lists no backup", () -> !getBackup(desktop).has("path"));
+      for (TestDevice device : List.of(laptop, nas)) {
+        waitUntil(
+            "the cause is named",
+            () -> getBackup(device).path("problem").asText().contains("is not shared"));
+      }
+      assertThat(
+              laptop.getClient().get("/v1/missing").requireJson().at("/entries/0/reason").asText())
+          .isEqualTo("not_shared");
+    }
+  }
+
+  @Test
   void reinstalledHostRestoresFromTheCatalogOnItsVolume() throws IOException {
     writeFile("essay.txt", "first");
     addBackup(DOCS);

@@ -154,6 +154,7 @@ final class MissingCommand implements Runnable {
     return switch (entry.path("reason").asText()) {
       case "not_transferred" ->
           "moved to " + entry.path("successor_path").asText() + " without these values";
+      case "not_shared" -> "not shared";
       case "volume_removed" -> "its volume was removed";
       default -> "deleted or ignored";
     };

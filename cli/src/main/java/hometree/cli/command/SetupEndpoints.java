@@ -26,6 +26,15 @@ final class SetupEndpoints implements Endpoints {
   private final DeviceStarter starter;
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private @Nullable Enrolment enrolment;
+  private @Nullable Choice enrolledChoice;
+
+  /** A null {@code invitation} creates a household. */
+  private record Choice(String name, @Nullable String invitation) {
+    String describeResult() {
+      return "this computer has already %s a household, as \"%s\""
+          .formatted(invitation == null ? "created" : "joined", name);
+    }
+  }
 
   SetupEndpoints(CommandContext context, DeviceStarter starter) {
     this.context = context;
@@ -46,20 +55,27 @@ final class SetupEndpoints implements Endpoints {
     return completion;
   }
 
-  private void sendDefaults(Exchange exchange) throws IOException {
+  private synchronized void sendDefaults(Exchange exchange) throws IOException {
     exchange.sendJson(json -> {
       json.writeStringField("name", getHostName());
+      json.writeStringField(
+          "enrolment", enrolledChoice == null ? null : enrolledChoice.describeResult());
       json.writeBooleanField("has_service", Files.exists(starter.getService().getDefinitionFile()));
     });
   }
 
   /**
-   * After a failed start, a repeated request only starts the device that the first has enrolled.
+   * Once the computer is enrolled, the same request, or one without a name, only starts its device.
    */
   private synchronized void setUpDevice(Exchange exchange) throws IOException {
     JsonObject body = exchange.readJson("name", "invitation", "start_at_login");
-    if (enrolment == null) {
-      enrolment = enrolDevice(body.requireString("name"), body.findString("invitation"));
+    if (enrolment == null || enrolledChoice == null) {
+      Choice choice = parseChoice(body);
+      enrolment = enrolDevice(choice.name(), choice.invitation());
+      enrolledChoice = choice;
+    } else if (body.hasMember("name") && !enrolledChoice.equals(parseChoice(body))) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST, enrolledChoice.describeResult() + ": reload this page");
     }
     List<String> notices = new ArrayList<>(enrolment.notices());
     try {
@@ -71,6 +87,10 @@ final class SetupEndpoints implements Endpoints {
       throw new HometreeException(ErrorCode.INTERNAL_ERROR, String.valueOf(e.getMessage()), e);
     }
     exchange.sendJson(json -> Json.writeStrings(json, "notices", notices));
+  }
+
+  private static Choice parseChoice(JsonObject body) {
+    return new Choice(body.requireString("name"), body.findString("invitation"));
   }
 
   private Enrolment enrolDevice(String name, @Nullable String invitation) {

@@ -3,12 +3,17 @@ package hometree.tree.copies;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.runtime.ResourceBudget;
+import hometree.tree.column.ExtensionCodes;
+import hometree.tree.column.Kind;
+import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
 import hometree.tree.order.RowOrder;
 import hometree.tree.order.RowSelection;
 import hometree.tree.order.Segments;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,6 +21,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
@@ -23,7 +29,8 @@ import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * Nominates the files that are worth comparing: those that are not empty, and share their size and
- * either their kind or their mtime with another file.
+ * either their kind or their mtime with another file. A name such as {@code a.docx.bak} has the
+ * kind of {@code a.docx}.
  */
 public final class CopyCandidates {
   /** Bounds the array of one sort to 3% of the heap. Each partition reads all rows. */
@@ -45,6 +52,11 @@ public final class CopyCandidates {
 
   /** The attribute of a file that equals no other. */
   private static final long NO_VALUE = Long.MIN_VALUE;
+
+  /** The extensions that people append to the name of a copy. A few others share their codes. */
+  private static final IntSet BACKUP_EXTENSION_CODES =
+      IntOpenHashSet.toSet(
+          Stream.of("backup", "bak", "old", "orig").mapToInt(ExtensionCodes::encodeExtension));
 
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
@@ -83,8 +95,17 @@ public final class CopyCandidates {
   public RoaringBitmap findCandidates(IntPredicate isEligible) {
     return selectMatches(
         selectFiles(0, isEligible),
-        row -> columns.getKind(row).name().hashCode(),
+        row -> getOriginalKind(row).name().hashCode(),
         this::readRoundedTime);
+  }
+
+  private Kind getOriginalKind(int row) {
+    if (!BACKUP_EXTENSION_CODES.contains(columns.getExtensionCode(row))) {
+      return columns.getKind(row);
+    }
+    String name = Names.decodeName(table.readData(row));
+    return ExtensionCodes.classifyFile(
+        name.substring(0, Math.max(0, name.lastIndexOf('.'))), table.getSize(row));
   }
 
   /**

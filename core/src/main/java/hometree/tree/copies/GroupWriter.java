@@ -133,17 +133,29 @@ final class GroupWriter {
   private int[] findStorageIndexes(List<GroupMember> members) {
     int[] indexes = new int[members.size()];
     int lastPass = 0;
+    boolean hasRetiredMember = false;
     for (int index = 0; index < indexes.length; index++) {
       indexes[index] = index;
       lastPass = Math.max(lastPass, selectPass(members.get(index)));
+      hasRetiredMember |= !members.get(index).holder().isActive();
     }
+    registerStorages(members, /* isActive= */ true, lastPass, indexes);
+    // A retired device's file must not stand for the storage of an active device.
+    if (hasRetiredMember) {
+      registerStorages(members, /* isActive= */ false, lastPass, indexes);
+    }
+    return indexes;
+  }
+
+  private void registerStorages(
+      List<GroupMember> members, boolean isActive, int lastPass, int[] indexes) {
     Long2IntMap indexesByKey = new Long2IntOpenHashMap(indexes.length);
     indexesByKey.defaultReturnValue(NONE);
     OriginIndexes origins = new OriginIndexes(new HashMap<>(), new HashMap<>());
     for (int pass = 0; pass <= lastPass; pass++) {
       for (int index = 0; index < indexes.length; index++) {
         GroupMember member = members.get(index);
-        if (member.holder().isActive() && selectPass(member) == pass) {
+        if (member.holder().isActive() == isActive && selectPass(member) == pass) {
           int sameDiskIndex = indexes[registerLineage(members, index, origins)];
           indexes[index] =
               registerStorage(
@@ -151,7 +163,6 @@ final class GroupWriter {
         }
       }
     }
-    return indexes;
   }
 
   private static int selectPass(GroupMember member) {

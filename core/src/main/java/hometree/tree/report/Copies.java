@@ -127,7 +127,7 @@ public record Copies(
             return storage != NONE && member != rowsByStorage.get(storage);
           };
       copyRows = Arrays.stream(members).filter(isActive.and(isShared.negate())).toArray();
-      sharedRows = Arrays.stream(members).filter(isShared).toArray();
+      sharedRows = Arrays.stream(members).filter(isActive.and(isShared)).toArray();
       retiredRows = Arrays.stream(members).filter(isActive.negate()).toArray();
     }
 

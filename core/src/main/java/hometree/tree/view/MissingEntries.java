@@ -5,6 +5,7 @@ import static hometree.index.RecordTable.NONE;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
@@ -19,6 +20,7 @@ import hometree.tree.column.ParallelBlocks;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
+import hometree.tree.identity.Exclusions;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.Navigator;
@@ -186,9 +188,29 @@ public final class MissingEntries {
         component -> {
           if (listMissingLeaves(component).stream()
               .anyMatch(leaf -> folders == null || folders.contains(leaf.body().parent()))) {
-            action.accept(component.findLastRow());
+            action.accept(findLastShownRow(component));
           }
         });
+  }
+
+  /** Returns the member that left the tree last, by its deletion or the removal of its volume. */
+  private int findLastShownRow(Component component) {
+    int lastRow = component.findLastRow();
+    if (snapshot.isLive(lastRow)) {
+      return lastRow;
+    }
+    Revision deletion = table.readWinner(lastRow);
+    int row = component.findPrimaryRow(member -> isVolumeRemovedAfter(member, deletion));
+    return row == NONE ? lastRow : row;
+  }
+
+  private boolean isVolumeRemovedAfter(int row, Revision deletion) {
+    Anchor anchor = snapshot.isLive(row) ? Anchor.describeEntry(snapshot, getId(row)) : null;
+    Revision removal =
+        anchor == null
+            ? null
+            : snapshot.findWinner(new RecordKey(anchor.getVolume(), Fields.RETIRED));
+    return removal != null && removal.compareTo(deletion) > 0;
   }
 
   /** Returns the leaves of {@code component} that no entry shows, greatest first in each field. */
@@ -268,7 +290,11 @@ public final class MissingEntries {
     Anchor anchor = subject == null ? null : subject.anchor();
     int successor = Identities.findDiskEntry(state, id);
     MissingEntry.Reason reason =
-        snapshot.isLive(row) ? MissingEntry.Reason.VOLUME_REMOVED : MissingEntry.Reason.DELETED;
+        snapshot.isLive(row)
+            ? MissingEntry.Reason.VOLUME_REMOVED
+            : Exclusions.hasMark(snapshot, id)
+                ? MissingEntry.Reason.NOT_SHARED
+                : MissingEntry.Reason.DELETED;
     return new MissingEntry(
         id,
         table.getType(row),

@@ -76,6 +76,19 @@ class MissingEntriesTest extends TreeFixture {
   }
 
   @Test
+  void anAttachedFileIsListedAsItsTargetOnceThatVolumeIsRemoved() {
+    setField(photo, "note", "beach");
+    deleteEntry(photo);
+    editor.attachMissing(photo, other);
+
+    put(new RecordKey(volume, Fields.RETIRED), Body.ofText(""));
+
+    assertThat(listMissing())
+        .extracting(MissingEntry::lastPath, MissingEntry::reason)
+        .containsExactly(tuple(MEDIA + "/other.jpg", MissingEntry.Reason.VOLUME_REMOVED));
+  }
+
+  @Test
   void attachingAlsoCarriesAnEditThatArrivesLater() {
     setField(photo, "note", "beach");
     assertRefused(ErrorCode.NOT_FOUND, "no missing", () -> editor.attachMissing(photo, other));

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class BackupsIT extends WebPageFixture {
   @Test
   void backsUpAFolderAndRestoresItWhileItsOwnerIsAway() throws IOException {
-    String volume = addNasVolume("papers", Map.of("taxes/return.txt", "figures"));
+    String volume =
+        addNasVolume("papers", Map.of("taxes/return.txt", "figures", "drafts/a.txt", "draft"));
     laptop.runCommand(
         "volume", "add", getDirectory("vault").toString(), "--name", "vault", "--managed");
     browser.openPath(volume);
@@ -22,11 +23,25 @@ class BackupsIT extends WebPageFixture {
     browser.clickElement("dialog button.primary");
     browser.waitForText(".page", "Current", volume + "/taxes", "/Devices/laptop/vault");
 
+    browser.openPath(volume);
+    nas.getClient().pauseSync();
+    browser.waitForExactTexts(".entry .availability", "Needs nas", "Backed up on laptop");
+    nas.getClient().resumeSync();
+    household.waitUntilConnected();
+    browser.openPage("backups");
+
     laptop.runCommand("sync", "metered", "on");
     Files.writeString(getDirectory("papers").resolve("taxes/new.txt"), "later");
     nas.getClient().rescanVolumes();
     browser.waitForText(".page", "Incomplete", "No current copy of 1 file", "metered");
     browser.saveScreenshot("backups");
+
+    browser.waitForText(".page button", "Verify");
+    browser.signIn(nas);
+    browser.openPage("backups");
+    browser.waitForExactTexts(".pin button", "Restore", "Remove");
+    browser.signIn(laptop);
+    browser.openPage("backups");
 
     nas.getClient().pauseSync();
     browser.clickElement(".page button", "Restore");

@@ -41,6 +41,13 @@ class FirstRunIT {
       esac\
       """;
 
+  private static final String JOIN_FROM_ANOTHER_TAB =
+      """
+      return import(new URL("../core/api.js", document.querySelector("script").src))
+        .then(({ sendJson }) => sendJson("POST", "setup", {}, { name: "desktop", invitation: "x" }))
+        .then(() => "accepted", (error) => error.code);
+      """;
+
   private final List<Computer> computers = new ArrayList<>();
 
   /** A user's home directory, in which mocks of the desktop's programs log their arguments. */
@@ -205,6 +212,10 @@ class FirstRunIT {
     browser.saveScreenshot("first-run");
     browser.clickElement("button", "Continue");
     browser.waitForText(".notice", "cannot start at login", "no session");
+    assertThat(browser.evaluateScript(JOIN_FROM_ANOTHER_TAB)).isEqualTo("invalid_request");
+    browser.getDriver().navigate().refresh();
+    browser.waitForText(".notice", "already created a household", "desktop");
+    browser.waitForAbsence("#join");
     browser.clickElement("button", "Continue");
     browser.waitForExactTexts(".shared-directory > label", "Pictures", "Documents", "Backups");
     assertThat(command.waitFor()).isZero();

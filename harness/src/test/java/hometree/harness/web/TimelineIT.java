@@ -42,6 +42,7 @@ class TimelineIT extends PairedPhoneFixture {
     browser.waitUntil("the photos are stored", () -> phone.isSynced(browser, scanMillis));
 
     checkScrubber("timeline");
+    checkPositionAfterSearch();
     checkSearches();
     assertResults("july 2016 #sea", "beach.jpg");
     browser.replaceText("#search", "july 2016");
@@ -62,6 +63,17 @@ class TimelineIT extends PairedPhoneFixture {
     browser.setViewport(390, 800);
     checkScrubber("timeline-phone");
     checkSearches();
+  }
+
+  private void checkPositionAfterSearch() {
+    browser.evaluateScript("return entries.scrollTop = entries.scrollHeight");
+    browser.waitForText(".month-heading", "January 2015");
+    browser.typeKeys("#search", "return");
+    browser.waitForExactTexts(".entry-name", "return.txt");
+
+    browser.typeKeys("#search", Keys.chord(Keys.CONTROL, "a"), Keys.BACK_SPACE);
+
+    browser.waitForText(".month-heading", "January 2015");
   }
 
   private void checkScrubber(String screenshotName) throws IOException {

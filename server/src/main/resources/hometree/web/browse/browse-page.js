@@ -1,4 +1,5 @@
 // Connects the listing of a folder or search with its toolbar, details panel and preview.
+import { hasErrorCode } from "../core/api.js";
 import { subscribe } from "../core/live.js";
 import { getBaseName, getLocation, getParentPath, joinPath } from "../core/paths.js";
 import {
@@ -9,7 +10,7 @@ import {
   replaceListedPath,
   setOverlay,
 } from "../core/router.js";
-import { interpretSearch } from "../core/search-words.js";
+import { PICTURES_RULE, interpretSearch } from "../core/search-words.js";
 import { createDetailsPanel } from "../details/details-panel.js";
 import { openPreview } from "../preview/preview-dialog.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
@@ -57,7 +58,10 @@ export function createBrowsePage(signal) {
   const notes = createListingNotes(signal);
   const message = createBox("listing-message");
   const selectionBar = createBox("selection-bar");
-  const details = createDetailsPanel(() => setOverlay(null), signal);
+  const details = createDetailsPanel(() => {
+    setOverlay(null);
+    list.element.focus();
+  }, signal);
   const list = new EntryList();
   const listingElement = createElement(
     "section",
@@ -149,14 +153,17 @@ export function createBrowsePage(signal) {
     list.renderCells();
     const [id] = selection.ids;
     // An entry that is replaced or leaves the listing while its note is being typed keeps the panel.
-    if (selection.isMultiple) details.showSelectionHint();
-    else if (!details.hasFocusedInput()) details.showTarget(source, id);
+    if (!details.hasFocusedInput()) {
+      if (selection.isMultiple) details.showSelectionHint();
+      else details.showTarget(source, id);
+    }
     renderOverlay();
   }
 
   function renderOverlay() {
     details.toggleSheet(getOverlay() === "details");
     if (getOverlay() !== "preview" || shown !== requested) closePreview();
+    else if (preview && hasErrorCode(shown?.window.error, "not_found")) preview.showUnlisted(0, 0);
     else if (shown?.selection.focusedEntry) {
       const { selection, window } = shown;
       preview ??= openPreview({
@@ -233,7 +240,8 @@ export function createBrowsePage(signal) {
         selectedIds: [id],
       });
     } else if (JSON.stringify(source) !== JSON.stringify(requested?.source)) {
-      const isNewSearch = source.rule && !isRevisit;
+      const isClearedSearch = source.rule === PICTURES_RULE && requested?.source.rule;
+      const isNewSearch = source.rule && !isRevisit && !isClearedSearch;
       const position = (!isNewSearch && readViewPosition(source)) || TOP_POSITION;
       loadListing(source, isRevisit ? position : { ...position, selectedIds: [] });
     }

@@ -1,6 +1,7 @@
 /** @import { EntryWindow } from "./entry-window.js" */
 import { formatInteger } from "../core/format.js";
 import { mapConcurrently, throttleCalls } from "../core/tasks.js";
+import { DeletedSelection } from "./deleted-selection.js";
 
 /** The most that one request may list or edit. */
 const MAX_SELECTED_COUNT = 10_000;
@@ -28,6 +29,7 @@ export class EntrySelection {
   #choice = new AbortController();
   #checkedReloadCount = 0;
   #changeCount = 0;
+  #deleted;
   #window;
   #handleChange;
 
@@ -39,6 +41,7 @@ export class EntrySelection {
   constructor(window, ids, handleChange) {
     this.ids = new Set(ids);
     this.#originId = ids[0];
+    this.#deleted = new DeletedSelection(window);
     this.#window = window;
     this.#handleChange = handleChange;
   }
@@ -59,6 +62,7 @@ export class EntrySelection {
 
   /** Follows the entries after a response. */
   followWindow() {
+    this.#deleted.recordPaths(this.ids);
     const id = this.focusedEntry?.id ?? this.#originId;
     const index = id === undefined ? -1 : this.#window.findIndex(id);
     if (this.#isPending) this.moveFocus(Math.min(this.focusedIndex, this.#window.totalCount - 1));
@@ -70,7 +74,26 @@ export class EntrySelection {
   }
 
   /** After a failure, the entries stay selected until the next check. */
-  #checkEntries = throttleCalls(() => this.replaceUnlisted().catch(() => null), CHECK_PAUSE_FACTOR);
+  #checkEntries = throttleCalls(
+    () =>
+      this.replaceUnlisted()
+        .then(() => this.#selectSuccessors())
+        .catch(() => null),
+    CHECK_PAUSE_FACTOR,
+  );
+
+  async #selectSuccessors() {
+    for (let successor; (successor = await this.#deleted.takeSuccessor());) {
+      this.ids = new Set(this.ids).add(successor.entry.id);
+      this.#deleted.recordPaths(this.ids);
+      this.#originId ??= successor.entry.id;
+      if (this.isFocusUnlisted) {
+        this.#focusIndex(successor.index);
+        this.focusedEntry = successor.entry;
+      }
+      this.#handleChange();
+    }
+  }
 
   /** Deselects the entries that have left the listing, and selects what is listed instead. */
   async replaceUnlisted() {
@@ -91,6 +114,7 @@ export class EntrySelection {
     if (staleIds.size === 0) return;
     const getListedId = (/** @type {string} */ id) =>
       staleIds.has(id) ? results.get(id)?.entry?.id : id;
+    for (const id of staleIds) if (!getListedId(id)) this.#deleted.addDeletion(id);
     this.#originId &&= getListedId(this.#originId);
     if (this.focusedEntry && staleIds.has(this.focusedEntry.id)) {
       const result = results.get(this.focusedEntry.id);
@@ -241,6 +265,8 @@ export class EntrySelection {
     checkCount(distinctIds.size);
     this.#changeCount++;
     this.ids = distinctIds;
+    this.#deleted.clearDeletions();
+    this.#deleted.recordPaths(distinctIds);
     this.#choice.abort();
     this.#choice = new AbortController();
     this.#handleChange();

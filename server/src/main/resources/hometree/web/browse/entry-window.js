@@ -1,5 +1,7 @@
 import { getJson } from "../core/api.js";
+import { addBackupHost } from "../core/backed-up-directories.js";
 import { liveState } from "../core/live.js";
+import { joinPath } from "../core/paths.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 
 /** Entries loaded on each side of the requested range. */
@@ -58,6 +60,11 @@ export class EntryWindow {
   /** @param {number} index */
   getEntry(index) {
     return this.entries[index - this.offset];
+  }
+
+  /** @param {Entry} entry */
+  getPath(entry) {
+    return entry.path ?? joinPath(this.#query.path ?? "/", entry.name);
   }
 
   /**
@@ -166,7 +173,7 @@ export class EntryWindow {
       const page = await this.loadPage(offset, limit, anchors, this.#query.sort === "taken");
       this.#loadMillis = performance.now() - startMillis;
       this.offset = page.offset;
-      this.entries = page.entries;
+      this.entries = page.entries.map((entry) => addBackupHost(entry, this.getPath(entry)));
       this.summary = page;
       this.totalCount = page.total_count;
       // An offset cannot move below 0.

@@ -75,7 +75,11 @@ export function formatAge(timestamp) {
  */
 export function formatError(error) {
   const text = error instanceof Error ? error.message : String(error);
-  return text.replace(/^(?!hometree)./, (letter) => letter.toUpperCase());
+  // The page's user has seen no ID and no option of the command line.
+  return text
+    .replace(/\bno ([a-z ]+) has the ID [^\s:]+/, "this $1 was not found")
+    .replace("another --name", "another name")
+    .replace(/^(?!hometree)./, (letter) => letter.toUpperCase());
 }
 
 /**

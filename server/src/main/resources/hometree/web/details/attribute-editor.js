@@ -2,6 +2,7 @@
 import { getJson, hasErrorCode, sendJson } from "../core/api.js";
 import { quoteRuleValue } from "../core/paths.js";
 import { buildSearchLink } from "../core/router.js";
+import { buildAnnotationRequest, describeEntry } from "../offline/edit-requests.js";
 import { createButton, createField, createIconButton, runAction } from "../ui/controls.js";
 import {
   createBox,
@@ -10,6 +11,7 @@ import {
   createUserText,
   updateChildren,
 } from "../ui/dom.js";
+import { confirmMissingEdit } from "../ui/edit-confirmation.js";
 import {
   buildEdit,
   editRemainingCopies,
@@ -33,6 +35,7 @@ export function createAttributeEditor(initialDetails, includesCopies) {
   /** Edits run in order, each based on the result of the previous one. */
   let lastEdit = Promise.resolve();
   let pendingEditCount = 0;
+  const deliveryIds = /** @type {string[]} */ ([]);
 
   const rating = createElement("div", { class: "rating", role: "group", "aria-label": "Rating" });
   const tags = createBox("tags");
@@ -64,12 +67,11 @@ export function createAttributeEditor(initialDetails, includesCopies) {
         try {
           const edit = buildEdit(details, changes);
           Object.assign(edit.base_revisions, getBaseRevisions?.());
-          await sendJson(
-            "POST",
-            "edits",
-            {},
-            { edits: [edit, ...(await loadCopyEdits(details, changes))] },
-          );
+          const edits = [edit, ...(await loadCopyEdits(details, changes))];
+          await sendJson("POST", "edits", {}, { edits }).catch((error) => {
+            if (!hasErrorCode(error, "not_found")) throw error;
+            return deliverLateEdit(edit);
+          });
           await editRemainingCopies(details, changes);
           return true;
         } catch (error) {
@@ -78,13 +80,15 @@ export function createAttributeEditor(initialDetails, includesCopies) {
         }
       })
       .then(async (isSaved) => {
+        let isMissing = false;
         try {
           details = scopeDetails(await getJson("stat", { id }), includesCopies);
         } catch (error) {
           // The entry may have been deleted since, or the edit took it out of this client's folders.
           if (!isSaved || !hasErrorCode(error, "not_found")) throw error;
+          isMissing = deliveryIds.length > 0;
         }
-        return { isSaved, details };
+        return { isSaved, isMissing, details };
       });
     const finishEdit = () => {
       pendingEditCount--;
@@ -94,9 +98,23 @@ export function createAttributeEditor(initialDetails, includesCopies) {
     return result;
   }
 
+  /**
+   * Saves the edit of an entry that has left the tree, as some programs delete a file to save it.
+   * Like an offline edit, it reaches the entry's successor or is listed as missing.
+   * @param {AnnotationEdit} edit
+   */
+  async function deliverLateEdit(edit) {
+    const request = { ...buildAnnotationRequest(edit), ...describeEntry(details) };
+    request.base_deliveries.push(...deliveryIds);
+    const deliveryId = `${crypto.randomUUID()}/1`;
+    await sendJson("POST", "offline/edits", {}, { ...request, delivery_id: deliveryId });
+    deliveryIds.push(deliveryId);
+  }
+
   /** @param {Changes} changes */
   async function saveChanges(changes) {
-    const { isSaved } = await applyEdit(changes);
+    const { isSaved, isMissing } = await applyEdit(changes);
+    if (isMissing) confirmMissingEdit("Saved");
     if (!isSaved)
       throw new Error(
         "Not saved: it was just changed elsewhere. Check the new value and try again.",

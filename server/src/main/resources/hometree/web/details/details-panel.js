@@ -1,5 +1,6 @@
 // The panel beside the listing; a sheet on narrow screens.
 import { IS_PAIRED, getJson, hasErrorCode } from "../core/api.js";
+import { addBackupHost } from "../core/backed-up-directories.js";
 import { formatError } from "../core/format.js";
 import { liveState, subscribe } from "../core/live.js";
 import { getBaseName, getParentPath } from "../core/paths.js";
@@ -203,7 +204,7 @@ function showEntry(container, target, source, signal) {
         "id" in target && !editor && checkIncludesCopies(source),
       ]);
       if (signal.aborted) return;
-      renderDetails(details, pins, includesCopies);
+      renderDetails(addBackupHost(details, details.path), pins, includesCopies);
       container.inert = false;
       if (hasAttributes(details)) {
         const component = await getJson("component", { id: details.id }, signal);

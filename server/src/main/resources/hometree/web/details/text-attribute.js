@@ -4,7 +4,7 @@ import { isOutcomeUnknown } from "../core/api.js";
 import { createButton, createErrorText, createHint } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createBox, createElement } from "../ui/dom.js";
-import { confirmEdit } from "../ui/edit-confirmation.js";
+import { confirmEdit, confirmMissingEdit } from "../ui/edit-confirmation.js";
 import { describeField } from "./fields.js";
 
 /**
@@ -88,7 +88,7 @@ export function createTextAttribute(field, element, applyEdit) {
     } finally {
       pendingSaveCount--;
     }
-    const { isSaved, details } = result;
+    const { isSaved, isMissing, details } = result;
     latestDetails = details;
     // An earlier attempt whose outcome was unknown may have saved this very text.
     if (!isSaved && (details.attributes[field] ?? "") !== text) {
@@ -100,7 +100,7 @@ export function createTextAttribute(field, element, applyEdit) {
     // Any other text may be a later edit, which a continued draft must not supersede unseen.
     if ((details.attributes[field] ?? "") === text)
       baseRevision = details.attribute_revisions[field] ?? null;
-    confirmEdit(`${label} saved`);
+    (isMissing ? confirmMissingEdit : confirmEdit)(`${label} saved`);
   }
 
   /**

@@ -67,7 +67,7 @@ function splitBase(revisionsByField) {
  * Returns what identifies an entry that gets a new ID before the edit is delivered.
  * @param {Details} details
  */
-function describeEntry({ path, size, modified }) {
+export function describeEntry({ path, size, modified }) {
   return { seen_entry: { path, size, modified } };
 }
 

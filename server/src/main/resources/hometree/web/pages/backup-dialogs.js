@@ -1,5 +1,6 @@
 import { buildUrl, getJson, ignoreErrorCode, sendJson } from "../core/api.js";
 import { formatCount } from "../core/format.js";
+import { liveState } from "../core/live.js";
 import { buildLink } from "../core/router.js";
 import { createCheckboxField, createField, createHint, createSelect } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
@@ -94,7 +95,11 @@ export function openRestoreDialog({ path, to }) {
 
 /** @param {Backup} backup */
 export function openRemoveBackupDialog({ path, to, host }) {
-  const deletesCopies = createElement("input", { id: "delete-copies", type: "checkbox" });
+  const deletesCopies = createElement("input", {
+    id: "delete-copies",
+    type: "checkbox",
+    disabled: host !== liveState.status?.device_name,
+  });
   const removeBackup = () =>
     sendJson("DELETE", "backups", { path, to, delete_copies: deletesCopies.checked });
   openDialog({

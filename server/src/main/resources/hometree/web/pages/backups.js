@@ -1,6 +1,7 @@
 // What is backed up, what has no current copy, and what a retired device has taken with it.
 import { IS_PAIRED, getJson, sendJson } from "../core/api.js";
 import { formatBytes, formatCount, formatTime } from "../core/format.js";
+import { liveState } from "../core/live.js";
 import { buildEntryLink, buildPathLink } from "../core/router.js";
 import {
   createBadge,
@@ -55,6 +56,7 @@ export function createBackupsPage(_parameters, signal) {
 /** @param {Backup} backup */
 function createBackupRow(backup) {
   const { path, to, host, version_count: versionCount, damaged_count: damagedCount } = backup;
+  const isHost = host === liveState.status?.device_name;
   return createKeyedBox(
     `${path}\n${to}`,
     "pin",
@@ -88,13 +90,14 @@ function createBackupRow(backup) {
       createBox(
         "button-row",
         createButton("Restore", () => openRestoreDialog(backup), { icon: "download" }),
-        backup.expiry_suspended &&
+        isHost &&
+          backup.expiry_suspended &&
           createButton("Accept the changes", () =>
             sendJson("POST", "backups/accept", { path, to }),
           ),
         backup.state === "removed" &&
           createButton("Resume", () => sendJson("PUT", "backups", { path, to })),
-        createButton("Verify", () => sendJson("POST", "backups/verify", { path, to })),
+        isHost && createButton("Verify", () => sendJson("POST", "backups/verify", { path, to })),
         createButton("Remove", () => openRemoveBackupDialog(backup), { icon: "trash" }),
       ),
   );

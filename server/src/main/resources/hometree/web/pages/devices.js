@@ -14,7 +14,7 @@ import { createIcon } from "../ui/icons.js";
 import { createBundlesSection } from "./bundles.js";
 import { openInvitationDialog } from "./invitation.js";
 import { createPhonesSection } from "./phones.js";
-import { createRecoverySection } from "./recovery.js";
+import { SHOWN_ID_LENGTH, createRecoverySection } from "./recovery.js";
 import { createRemoteCard } from "./remote.js";
 import { createReportPage, createSectionHeader } from "./report-page.js";
 import { createRoutesSection } from "./routes.js";
@@ -100,7 +100,7 @@ function createDeviceCard(device, isOwner) {
   const confirmRetire = () =>
     confirmAction(
       `Retire “${device.name}”?`,
-      "The household refuses this device from now on. Its earlier changes stay. To come back, it needs a new invitation.",
+      "The household refuses this device from now on. Its earlier changes stay. “Reinstate a device” on this page brings it back.",
       "Retire device",
       () => sendJson("POST", "devices/retire", { device: device.id }),
     );
@@ -119,6 +119,9 @@ function createDeviceCard(device, isOwner) {
         {},
         liveState.status?.scanning ? "Scanning its volumes" : "You are using this device",
       ),
+    // Retired devices can have equal names.
+    device.retired &&
+      createHint(`${describeLastSeen(device)} · ID ${device.id.slice(0, SHOWN_ID_LENGTH)}`),
     isPeer && [
       createElement(
         "p",

@@ -15,6 +15,7 @@ const INITIAL_LIMIT = 50;
 const MAX_LIMIT = 10_000;
 const REASON_LABELS = {
   deleted: "Deleted or moved away",
+  not_shared: "Not shared",
   volume_removed: "Its volume was removed",
   not_transferred: "Did not follow a move",
 };

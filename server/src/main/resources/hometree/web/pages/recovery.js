@@ -7,6 +7,8 @@ import { saveFile } from "../ui/save-file.js";
 import { showToast } from "../ui/toast.js";
 import { createSectionHeader } from "./report-page.js";
 
+export const SHOWN_ID_LENGTH = 8;
+
 const MAX_KEY_BYTES = 8192;
 
 /**
@@ -105,7 +107,10 @@ function openConfirmationDialog(fingerprint, hasKey) {
  */
 function openOrderDialog(verb, devices) {
   const select = createSelect(
-    devices.map((device) => [device.id, device.name]),
+    devices.map((device) => [
+      device.id,
+      `${device.name} (ID ${device.id.slice(0, SHOWN_ID_LENGTH)})`,
+    ]),
     devices[0]?.id ?? "",
     { id: "recovery-device" },
   );

@@ -12,7 +12,7 @@ import { showToast } from "../ui/toast.js";
 export function confirmStopSharing(directory) {
   const name = getBaseName(directory.path);
   const explanation =
-    "Its files disappear from the tree on every device and phone. Nothing on this disk is touched. Under “Devices” you can share it again.";
+    "Its files disappear from the tree on every device and phone. Nothing on this disk is touched. A backup copies it no further, and its host keeps the copies that it has. Under “Devices” you can share it again.";
   confirmAction(`Stop sharing “${name}”?`, explanation, "Stop sharing", async () => {
     // It may have been moved while the dialog was open.
     const { path } = await getJson("stat", { id: directory.id });

@@ -87,7 +87,9 @@ export function openPreview({ moveSelection, openDetails, handleClose }) {
       createEmptyState(
         "warning",
         "This file is no longer here",
-        createHint("It was deleted or moved, or has stopped matching the rule."),
+        createHint(
+          "It was deleted or moved, is no longer shared, or has stopped matching the rule.",
+        ),
       ),
     );
   }

@@ -65,10 +65,7 @@ function createSetupForm({ name, has_service: hasService }) {
         invitation: joinInput.checked ? extractCode(invitationInput.value) : undefined,
         start_at_login: loginInput.checked,
       };
-      /** @type {{notices: string[]}} */
-      const { notices } = await sendJson("POST", "setup", {}, body);
-      if (notices.length > 0) showNotices(notices);
-      else await openDevicePage();
+      await startDevice(body);
     } catch (error) {
       failure.replaceChildren(describeFailure(error));
     }
@@ -118,11 +115,22 @@ function extractCode(text) {
     .trim();
 }
 
-/** @param {string[]} notices */
-function showNotices(notices) {
+/** @param {object} body empty for a computer that is already enrolled */
+async function startDevice(body) {
+  /** @type {{notices: string[]}} */
+  const { notices } = await sendJson("POST", "setup", {}, body);
+  if (notices.length > 0) showNotices(notices, openDevicePage);
+  else await openDevicePage();
+}
+
+/**
+ * @param {string[]} notices
+ * @param {() => unknown} continueSetup
+ */
+function showNotices(notices, continueSetup) {
   content.replaceChildren(
     ...notices.map((notice) => createElement("p", { class: "notice" }, formatError(notice))),
-    createButton("Continue", openDevicePage, { variant: "primary" }),
+    createButton("Continue", continueSetup, { variant: "primary" }),
   );
 }
 
@@ -152,6 +160,9 @@ document.body.append(
   ),
 );
 getJson("setup").then(
-  (defaults) => content.append(createSetupForm(defaults)),
+  (defaults) =>
+    defaults.enrolment
+      ? showNotices([defaults.enrolment], () => startDevice({}))
+      : content.append(createSetupForm(defaults)),
   (error) => content.append(describeFailure(error)),
 );

@@ -84,7 +84,7 @@ function createContent(isBehind) {
   if (status?.retired) {
     return createNotice(
       "This device was retired",
-      "It no longer receives changes or takes edits. To come back, it needs a new invitation.",
+      "It no longer receives changes or takes edits. To bring it back, choose “Reinstate a device” under “Devices” on the other computers.",
     );
   }
   if (phoneState.hasLostChanges && status?.state !== "recovering") {

@@ -20,7 +20,7 @@ subscribe("connection", async () => {
  * Says whether `entry` opens now, and otherwise which device or drive it needs.
  * @param {Entry} entry
  */
-export function describeAvailability({ availability, device }) {
+export function describeAvailability({ availability, device, backup_host: backupHost }) {
   switch (availability) {
     case "local":
       return /** @type {const} */ ({
@@ -37,8 +37,8 @@ export function describeAvailability({ availability, device }) {
     case "online":
       return /** @type {const} */ ({
         icon: "cloud",
-        label: `On ${device}`,
-        detail: `Opens now, from ${device}`,
+        label: backupHost ? `Backed up on ${backupHost}` : `On ${device}`,
+        detail: `Opens now, from ${backupHost ? `its backup on ${backupHost}` : device}`,
       });
     case "offline":
       return /** @type {const} */ ({

@@ -28,3 +28,8 @@ export async function confirmEdit(text, button) {
     showToast(`${text} only in this browser: at risk until it is delivered`, "warning", button);
   else showToast(text, "success", button);
 }
+
+/** @param {string} text confirms an edit of an entry that has left the tree */
+export function confirmMissingEdit(text) {
+  showToast(`${text}. The file is gone, so that is under “Missing” until it returns.`, "warning");
+}
