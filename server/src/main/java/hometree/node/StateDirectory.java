@@ -53,7 +53,8 @@ public final class StateDirectory implements AutoCloseable {
           RevocationLog.FILE_NAME,
           "served",
           "store",
-          "store-mirror");
+          "store-mirror",
+          StateSync.FILE_NAME);
 
   private final Path path;
   private final StateLock lock;

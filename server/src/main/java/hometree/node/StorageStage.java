@@ -43,6 +43,7 @@ record StorageStage(
 
     AtomicReference<List<String>> warnings = new AtomicReference<>(List.of());
     Runnable updateWarnings = () -> warnings.set(StoreOpener.findWarnings(directory));
+    resources.add(new StateSync(directory)).syncRequiredFiles();
     KeyValueStore store =
         resources.add(
             StoreOpener.openStore(

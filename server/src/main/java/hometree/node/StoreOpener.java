@@ -54,7 +54,6 @@ final class StoreOpener {
     Path storePath = directory.getStorePath();
     Path salvaged = directory.getPath().resolve(SALVAGED_NAME);
     try {
-      StateSync.syncRequiredFiles(directory);
       if (Files.notExists(salvaged)) {
         try {
           return openCopies(directory, owner, onReplacement, maxVerifiedBytes);

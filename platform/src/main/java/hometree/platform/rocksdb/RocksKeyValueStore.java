@@ -464,10 +464,18 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
   }
 
-  /** RocksDB reports a damaged file without entries, such as IDENTITY or LOG, like a full disk. */
+  /** Returns whether {@code file} is one of the immutable files that hold a store's entries. */
+  public static boolean isTableFile(Path file) {
+    return file.toString().endsWith(".sst") || file.toString().endsWith(".blob");
+  }
+
+  /**
+   * RocksDB reports a damaged file without entries, such as IDENTITY or LOG, like a full disk.
+   * {@link #verifyTables} reads the others.
+   */
   private void requireReadableFiles() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.toList()) {
+      for (Path file : files.filter(entry -> !isTableFile(entry)).toList()) {
         try (InputStream input = Files.newInputStream(file)) {
           var _ = input.read();
         } catch (IOException e) {
