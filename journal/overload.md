@@ -40,8 +40,8 @@ A relay cannot tell a link from a stream. A link carries a probe every 25 s, so 
 
 Bypass links already reached every member. Two conditions still prolonged the wait, and a test shows each.
 
-- A member counted only at a moment when this device held all that it had announced. Its vector is now fixed when it is first seen.
-- A recovering member never counted, since it may have passed the change to a member that had already answered, and then lost it. A survey of all members at once ended that wait, but [was unsafe](bugs/recovering-member-ends-wait-for-unknown-member.md) and is removed.
+- A member counted only at a moment when this device held all that it had announced. Its vector is now fixed when it is first seen, and outlasts the link.
+- A recovering member never counted, since it may have passed the change to a member that had already answered, and then lost it. A survey of all members at once ended that wait, and [was unsafe](bugs/recovering-member-ends-wait-for-unknown-member.md) until that member's answer named the members that it knows.
 
 A member that is switched off still ends the wait only by returning, by its retirement or by `volume accept`. The message names it.
 

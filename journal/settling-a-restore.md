@@ -20,6 +20,17 @@ And what ended a wait lived in one process, while the evidence stayed on the dis
 
 A first version let a bundle that ends a recovery count as a peer. `BundleExchangeTest` refused that, rightly: a bundle may predate a revocation. It now lets volumes be scanned, and admits no phone.
 
+## A member that stays off
+
+With 14 devices one is usually off, and a device that loses power while it writes has nearly always lost a change that no peer received. Can it know that the absent member lacks it too? None of these was built.
+
+| Option | Verdict |
+|---|---|
+| Ask the others when they last saw that member | The two may have been linked alone |
+| Take a join under its name, or the adoption of its disk, for its end | It may only be asleep, or have lost just the disk. That is why the manual has it retired |
+| The witness names what each member can have received | Sound only if it is synced before each new link sends anything, which wakes the volumes' disks. The user's witness is not synced, and can be restored by itself |
+| Wait only for lost edits, and not for lost scans | `outdated_peer_makes_restored_device_go_back.py` loses only a scan, and lists an older tree |
+
 ## A restore or a move
 
 Both leave the same inodes, so the evidence must be outside the state directory, and a laptop may have no volume. `serve` keeps a witness beside the command line's session files.

@@ -8,6 +8,6 @@
 
 **Fix.** Each start syncs the files at the top of the state directory and in both copies of the store, and those directories.
 
-**Cost.** One fsync per file at each start.
+**Cost.** One fsync per file at each start, [except for the unchanged table files](start-syncs-every-store-file.md).
 
 **Test.** `cases/store/power_loss_after_restore_loses_saved_edit.py`.

@@ -1,7 +1,7 @@
-# A client's token undoes `volume accept`
+# A client's token from before a restore undid `volume accept`
 
-- **Found by** the independent test of the changes to restores.
-- **Symptom.** A NAS was restored with all its witnesses, accepted with `volume accept` and restarted. When a client sent a token from before the restore, the NAS refused its tree to every client and stopped scanning, until its peer returned or the command was repeated.
-- **Cause.** `RollbackStatus.reportWitness` takes a token for evidence of a new restore, even if the token's stream ended before the recorded one. `openRestore` then clears the accepted volumes and the exhausted members.
-- **Fix.** Open. `RestoreRecord` could name the streams that had ended when it was opened.
+- **Found by** the independent test of recovery.
+- **Symptom.** After a restart, the token made the device refuse its tree and stop scanning again.
+- **Cause.** Any evidence without a volume opened a new restore, which forgets the accepted volumes and the members that have answered.
+- **Fix.** The record of a restore names this device's streams that had ended by then. A change of one of them belongs to that restore.
 - **Test.** `cases/recovery/token_undoes_volume_accept.py`.

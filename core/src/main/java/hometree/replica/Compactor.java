@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * Decides when to compact, scrub or rebuild the index, write an image or a checkpoint and trim the
  * log, and runs one such job at a time in the background. Jobs wait for bulk traffic to end and
  * give way to it, unless the log or the replaced rows have outgrown their caps, the log has a
- * damaged entry, or a peer needs the checkpoint. A {@link Pacer} makes them yield to clients and
- * peers.
+ * damaged entry, a peer needs the checkpoint, or the image is overdue. A {@link Pacer} makes them
+ * yield to clients and peers.
  */
 public final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -51,6 +51,9 @@ public final class Compactor {
    * A cancelled checkpoint is lost work, so each doubles the next one's quiet period up to this.
    */
   private static final long MAX_CHECKPOINT_QUIET_MILLIS = 40_000;
+
+  /** A comparison of copies is bulk traffic for hours, and a crash in it must cost no rebuild. */
+  static final long MAX_IMAGE_DELAY_MILLIS = 30_000;
 
   /** What a change adds to start-up, as the size of a typical one. */
   private static final int BYTES_PER_CHANGE = 12;
@@ -78,6 +81,7 @@ public final class Compactor {
   private @Nullable VersionVector trimmedThrough;
   private long checkpointQuietMillis = QUIET_MILLIS;
   private long compactionStartMillis;
+  private long imageDeadlineMillis = Long.MAX_VALUE;
 
   /** The compaction that is running or suspended. A running job owns this field. */
   private @Nullable IndexCompaction compaction;
@@ -186,6 +190,12 @@ public final class Compactor {
     boolean isCompactionUrgent =
         replica.getReplacedRowCount() > URGENT_GARBAGE_FACTOR * urgentGarbageRowCount
             || (compaction != null && nowMillis - compactionStartMillis > MAX_COMPACTION_MILLIS);
+    boolean isImageDue = replica.storage.images.isWriteDue(snapshot);
+    imageDeadlineMillis =
+        isImageDue
+            ? Math.min(imageDeadlineMillis, nowMillis + MAX_IMAGE_DELAY_MILLIS)
+            : Long.MAX_VALUE;
+    boolean isImageOverdue = nowMillis >= imageDeadlineMillis;
     if (isUrgent) {
       // A log that has only outgrown its cap must not hold up the clients of the same backlog.
       boolean isAwaited = replica.isCheckpointRequested || replica.storage.hasRedundantDamage();
@@ -197,14 +207,9 @@ public final class Compactor {
       }
     } else if (isCompactionUrgent) {
       compactIndex(snapshot, nowMillis, pacer::yieldIfDue);
-    } else if (isQuiet() && compaction == null && replica.storage.images.isWriteDue(snapshot)) {
+    } else if (compaction == null && isImageDue && (isQuiet() || isImageOverdue)) {
       // This precedes the long jobs, so that a crash during them costs no rebuild.
-      runJob(
-          "storing the index",
-          () -> {
-            replica.storage.images.writeImage(snapshot, this::requireQuiet);
-            return () -> {};
-          });
+      writeImage(snapshot, isImageOverdue ? () -> requireTable(snapshot) : this::requireQuiet);
     } else if (compaction == null && mayReplaceCheckpoint && (isLogLong || isFragmented)) {
       // This precedes a compaction, so that the two do not need their extra disk space at once.
       checkpointQuietMillis = Math.min(2 * checkpointQuietMillis, MAX_CHECKPOINT_QUIET_MILLIS);
@@ -289,6 +294,22 @@ public final class Compactor {
     if (!isQuiet() && !replica.isCheckpointRequested) {
       throw new CancellationException("bulk traffic needs the processor");
     }
+  }
+
+  private void requireTable(ReplicaSnapshot snapshot) {
+    pacer.yieldIfDue();
+    if (!replica.getSnapshot().getTable().equals(snapshot.getTable())) {
+      throw new CancellationException("a state transfer has replaced the index");
+    }
+  }
+
+  private void writeImage(ReplicaSnapshot snapshot, Runnable checkCancelled) {
+    runJob(
+        "storing the index",
+        () -> {
+          replica.storage.images.writeImage(snapshot, checkCancelled);
+          return () -> imageDeadlineMillis = Long.MAX_VALUE;
+        });
   }
 
   /** Continues the suspended compaction, or starts one of {@code snapshot}. */

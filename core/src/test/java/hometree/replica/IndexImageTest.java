@@ -85,6 +85,21 @@ class IndexImageTest {
   }
 
   @Test
+  void bulkTrafficWithoutAPauseOnlyDelaysTheImage() {
+    replica.storage.images.deleteImage();
+    restartReplica();
+    writeDirectory();
+    Compactor compactor = new Compactor(replica, vector -> vector, () -> false);
+
+    compactor.tick(0);
+    assertThat(getManifest()).doesNotExist();
+    compactor.postponeJobs();
+    compactor.tick(Compactor.MAX_IMAGE_DELAY_MILLIS);
+
+    assertRestartUsesImage();
+  }
+
+  @Test
   void anImageIgnoresRowsThatAreAppendedWhileItIsWritten() {
     restartReplica();
     writeDirectory();
@@ -494,8 +509,7 @@ class IndexImageTest {
                 System::currentTimeMillis,
                 new SecureRandom(),
                 new SerialExecutor(),
-                new Scheduler(
-                    new ManualTaskRunner(System::nanoTime, Runnable::run), Integer.MAX_VALUE),
+                new Scheduler(new ManualTaskRunner(() -> 0, Runnable::run), Integer.MAX_VALUE),
                 new FileImageStore(
                     directory.resolve("index"),
                     new OffHeapPageAllocator(directory, anonymousByteCount)),
