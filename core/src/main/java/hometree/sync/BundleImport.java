@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +46,15 @@ final class BundleImport implements PeerLink {
   private static final byte[] PROBE_KEY = KeySpace.NODE.startKey().toByteArray();
 
   private final Replica replica;
+  private final Executor inbox;
   private final Bundle bundle;
   private final Runnable onApplied;
   private final NavigableMap<Id, Batch> batchesByFirstChange = new TreeMap<>();
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private @Nullable PeerSession session;
 
-  private BundleImport(Replica replica, Bundle bundle, Runnable onApplied) {
+  private BundleImport(Replica replica, Executor inbox, Bundle bundle, Runnable onApplied) {
+    this.inbox = inbox;
     this.replica = replica;
     this.bundle = bundle;
     this.onApplied = onApplied;
@@ -62,8 +65,8 @@ final class BundleImport implements PeerLink {
    * See {@link SyncEngine#importBundle}. Runs {@code onApplied} on the apply thread before success.
    */
   static CompletableFuture<Void> start(
-      SyncEngine engine, Replica replica, Bundle bundle, Runnable onApplied) {
-    BundleImport link = new BundleImport(replica, bundle, onApplied);
+      SyncEngine engine, Replica replica, Executor inbox, Bundle bundle, Runnable onApplied) {
+    BundleImport link = new BundleImport(replica, inbox, bundle, onApplied);
     var _ =
         probeStore(replica)
             .whenComplete((_, failure) -> {
@@ -128,8 +131,7 @@ final class BundleImport implements PeerLink {
    * Every check runs after the engine has handled the hello, which tells it the exporter's vector.
    */
   private void watchProgress() {
-    Consumer<ReplicaSnapshot> listener =
-        _ -> replica.environment.applyExecutor().execute(this::checkProgress);
+    Consumer<ReplicaSnapshot> listener = _ -> inbox.execute(this::checkProgress);
     replica.addListener(listener);
     var _ = result.whenComplete((_, _) -> replica.removeListener(listener));
     listener.accept(replica.getSnapshot());

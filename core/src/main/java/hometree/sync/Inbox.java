@@ -16,7 +16,7 @@ import hometree.sync.peer.Message.Ping;
 import hometree.sync.peer.Message.Pong;
 import hometree.sync.peer.Message.Push;
 import hometree.sync.peer.MessageCodec;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -32,8 +32,11 @@ final class Inbox {
     void handleEnd(PeerSession peer);
   }
 
-  /** With more messages waiting, an announcement is only recorded, so that the queue drains. */
-  private static final int MAX_TIMELY_MESSAGES = 64;
+  /**
+   * A local write waits for at most this many messages. With more waiting, a message causes no
+   * request, so that the queue drains.
+   */
+  static final int MAX_TIMELY_MESSAGES = 64;
 
   /** The heap that a decoded message and its task take beyond its frame. */
   private static final int MESSAGE_OVERHEAD_BYTES = 256;
@@ -41,17 +44,23 @@ final class Inbox {
   private final Environment environment;
   private final Uploader uploader;
   private final Handler handler;
-  private final AtomicInteger waitingMessageCount = new AtomicInteger();
+  private final WindowedExecutor executor;
   private final AtomicLong unsolicitedBytes = new AtomicLong();
 
   Inbox(Environment environment, Uploader uploader, Handler handler) {
     this.environment = environment;
     this.uploader = uploader;
     this.handler = handler;
+    executor = new WindowedExecutor(environment.applyExecutor(), MAX_TIMELY_MESSAGES);
+  }
+
+  /** Returns an executor whose tasks run on the apply thread, after the messages queued so far. */
+  Executor getExecutor() {
+    return executor;
   }
 
   void receiveEnd(PeerSession peer) {
-    environment.applyExecutor().execute(() -> handler.handleEnd(peer));
+    executor.execute(() -> handler.handleEnd(peer));
   }
 
   void receiveFrame(PeerSession peer, byte[] frame) {
@@ -102,16 +111,9 @@ final class Inbox {
       return;
     }
     unsolicitedBytes.addAndGet(byteCount);
-    waitingMessageCount.incrementAndGet();
-    environment
-        .applyExecutor()
-        .execute(() -> {
-          unsolicitedBytes.addAndGet(-byteCount);
-          handler.handleMessage(
-              peer,
-              message,
-              receivedAtNanos,
-              waitingMessageCount.decrementAndGet() > MAX_TIMELY_MESSAGES);
-        });
+    executor.execute(() -> {
+      unsolicitedBytes.addAndGet(-byteCount);
+      handler.handleMessage(peer, message, receivedAtNanos, executor.isOverflowing());
+    });
   }
 }

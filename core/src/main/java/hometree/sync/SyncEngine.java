@@ -146,7 +146,7 @@ public final class SyncEngine {
     PeerSession session =
         new PeerSession(
             inbox, peer, link, new PeerVector(directory), environment.monotonicNanos().getAsLong());
-    environment.applyExecutor().execute(() -> openSession(session));
+    inbox.getExecutor().execute(() -> openSession(session));
     return session;
   }
 
@@ -189,7 +189,7 @@ public final class SyncEngine {
   /** Drives timeouts, announcements and compaction. */
   public void tick() {
     if (!isTickScheduled.getAndSet(true)) {
-      environment.applyExecutor().execute(this::runTick);
+      inbox.getExecutor().execute(this::runTick);
     }
   }
 
@@ -198,7 +198,7 @@ public final class SyncEngine {
    * once the vectors of the connected peers are expanded, or after at most half a second.
    */
   public void endStartupGrace() {
-    environment.applyExecutor().execute(readiness::endStartupGrace);
+    inbox.getExecutor().execute(readiness::endStartupGrace);
   }
 
   /**
@@ -293,6 +293,7 @@ public final class SyncEngine {
     return BundleImport.start(
         this,
         replica,
+        inbox.getExecutor(),
         bundle,
         () -> {
           confirmations.absorbRelayed(bundle.confirmations());
@@ -331,14 +332,14 @@ public final class SyncEngine {
                 sessions.stream()
                     .map(statusExchange::sendProbe)
                     .toArray(CompletableFuture<?>[]::new),
-            environment.applyExecutor())
+            inbox.getExecutor())
         .thenCompose(CompletableFuture::allOf)
         .thenComposeAsync(
             _ ->
                 sessions.stream().allMatch(peer -> peer.isEstablished())
                     ? CompletableFuture.completedFuture(statusPublisher.refreshStatus())
                     : probePeers(),
-            environment.applyExecutor());
+            inbox.getExecutor());
   }
 
   private void openSession(PeerSession peer) {
@@ -416,7 +417,7 @@ public final class SyncEngine {
           ChunkRequest _ ->
           throw new AssertionError(message);
     }
-    if (!(isLagging && message instanceof Have)) {
+    if (!isLagging) {
       downloader.sendRequests();
     }
     pacer.releaseIfCaughtUp();

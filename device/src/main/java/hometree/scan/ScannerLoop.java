@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import hometree.model.Id;
+import java.util.Map;
 import hometree.scan.disk.ScanEnvironment;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,6 +37,7 @@ final class ScannerLoop {
   private final ScanEnvironment.Scheduler thread;
   private final Handler handler;
   private final Set<CompletableFuture<Boolean>> pendingCommands = ConcurrentHashMap.newKeySet();
+  private final Map<Id, CompletableFuture<Boolean>> queuedCommands = new ConcurrentHashMap<>();
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final AtomicBoolean isIterationScheduled = new AtomicBoolean();
   private final Queue<Runnable> outcomes = new ArrayDeque<>();
@@ -98,6 +101,29 @@ final class ScannerLoop {
     if (isClosing) {
       result.complete(false);
     }
+    return result;
+  }
+
+  /**
+   * Like {@link #submit}, but returns the result of an earlier command for {@code file} if that has
+   * not started. Readers repeat their requests, which must not lengthen the queue.
+   */
+  CompletableFuture<Boolean> submitUnlessQueued(
+      Id file, Supplier<CompletableFuture<Boolean>> command) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    CompletableFuture<Boolean> queued = queuedCommands.putIfAbsent(file, result);
+    if (queued != null) {
+      return queued;
+    }
+    var _ =
+        submit(() -> {
+              queuedCommands.remove(file, result);
+              return command.get();
+            })
+            .thenAccept(finished -> {
+              queuedCommands.remove(file, result);
+              result.complete(finished);
+            });
     return result;
   }
 

@@ -379,7 +379,8 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   @Override
   public CompletableFuture<Boolean> refreshFile(Id file) {
-    return loop.submit(
+    return loop.submitUnlessQueued(
+            file,
             () -> {
               context.guard().checkVolume();
               resume();

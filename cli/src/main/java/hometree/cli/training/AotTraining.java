@@ -25,6 +25,8 @@ final class AotTraining {
   public static void main(String[] arguments) throws IOException {
     Path directory = Files.createDirectories(Path.of(arguments[0]));
     Files.writeString(directory.resolve("photo.jpg"), "content");
+    // Only the last and slowest table of media types is searched for this extension.
+    Files.writeString(directory.resolve("data.unknown"), "content");
     List<List<String>> commands =
         List.of(
             List.of("volume", "add", directory.toString(), "--name", "volume"),
@@ -39,6 +41,7 @@ final class AotTraining {
             List.of("stat", FILE),
             List.of("history", FILE),
             List.of("cat", FILE),
+            List.of("cat", "/Devices/training/volume/data.unknown"),
             List.of("get", FILE, directory.resolve("copy.jpg").toString()),
             List.of("volume", "rescan"),
             List.of("conflicts"),
