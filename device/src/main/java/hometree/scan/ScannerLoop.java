@@ -1,10 +1,10 @@
 package hometree.scan;
 
 import hometree.model.Id;
-import java.util.Map;
 import hometree.scan.disk.ScanEnvironment;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -116,10 +116,11 @@ final class ScannerLoop {
       return queued;
     }
     var _ =
-        submit(() -> {
-              queuedCommands.remove(file, result);
-              return command.get();
-            })
+        submit(
+                () -> {
+                  queuedCommands.remove(file, result);
+                  return command.get();
+                })
             .thenAccept(finished -> {
               queuedCommands.remove(file, result);
               result.complete(finished);

@@ -93,8 +93,9 @@ public final class HashRangeFinder {
     return candidates.stream()
         .filter(range -> {
           int start = hashStart + range.sourceOffset();
-          return Arrays.equals(
-              hashes, range.offset(), range.getEnd(), source, start, start + range.length());
+          // A shorter record at the end of the source can have the same checksum.
+          int end = Math.min(start + range.length(), source.length);
+          return Arrays.equals(hashes, range.offset(), range.getEnd(), source, start, end);
         })
         .toList();
   }

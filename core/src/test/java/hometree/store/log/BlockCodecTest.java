@@ -17,6 +17,8 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,6 +28,8 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -74,6 +78,32 @@ class BlockCodecTest {
       decoded.addAll(ChunkCodec.decode(manifest, index, chunks.get(index)));
     }
     assertThat(decoded).isEqualTo(states);
+  }
+
+  @Example
+  void hashesOfDifferentLengthsMayHaveOneChecksum() {
+    List<RecordState> states = List.of(createCollidingDigest(8), createCollidingDigest(32));
+    List<byte[]> chunks = new ArrayList<>();
+
+    Manifest manifest = encodeCheckpoint(states, 1, chunks);
+
+    assertThat(chunks).hasSize(2);
+    assertThat(HashRanges.stripChunk(chunks.get(1))).isEqualTo(chunks.get(1));
+    assertThat(ChunkCodec.decode(manifest, 1, chunks.get(1))).containsExactly(states.get(1));
+  }
+
+  /** All values that end in their own CRC-32C, in little-endian order, have the same CRC-32C. */
+  private static RecordState createCollidingDigest(int byteCount) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(new byte[byteCount - Integer.BYTES]);
+    ByteBuffer data = ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    data.putInt(byteCount - Integer.BYTES, (int) checksum.getValue());
+    return RecordState.of(
+        new Revision(
+            new RecordKey(new Id(1, byteCount), Fields.SHA256),
+            new Id(2, byteCount),
+            0,
+            Body.of(RecordType.PROPERTY, Id.NONE, data.array())));
   }
 
   @Property(tries = 100, seed = "5")
