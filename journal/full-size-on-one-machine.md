@@ -70,3 +70,4 @@ The first listings of 5 to 39 s in the final check were partly the checker's: it
 **Question for a run on 32 cores.** What does a restored device lack, how long does it wait, and which kinds of request miss the deadlines of P2?
 **For the next run.** Every start had rebuilt its index. Which violations remain once an image is written under load?
 **For the third.** Do reads still wait for the owner's scanner once its commits overtake the peers' messages?
+**For the last.** What fails with all these fixes and the others of that day?

@@ -4,7 +4,6 @@ The NAS is restored from a backup while the desktop is off, so its volume waits.
 `VerifiedFiles.hasChangedOnDisk` takes an absent path for an absent disk, the NAS answers `owner_unreachable`, and the
 laptop falls back to its cache. `--control` omits the rename, and gets 409.
 """
-# Expected failure: returns the previous bytes with 200
 from core_support import IS_CONTROL, create_volume
 from household import run_case, start_household, wait_for_convergence, wait_until
 from unscanned_support import restore_with_lost_edit

@@ -4,7 +4,6 @@ The NAS is restored from a backup while the desktop is off, so its volume waits.
 `VerifiedFiles.hasChangedOnDisk` takes an absent path for an absent disk, and `CopyChecks.isRefuted` takes the resulting
 `owner_unreachable` for a confirmation. `--control` rewrites the copy instead, and gets 409.
 """
-# Expected failure: whereis confirms the deleted copy
 import json
 
 from core_support import IS_CONTROL, create_volume, list_entries

@@ -8,7 +8,6 @@ Cause: SessionGate refuses both commands with replica_behind. That error names o
 the volume be scanned with its former options. `--allow-stale` works, but no message names it.
 --control does not restore the state directory.
 """
-# Expected failure: the documented steps share
 
 from backups_support import write_files
 from disk_support import mount_file_system

@@ -56,6 +56,10 @@ final class Dispatcher extends Handler.Abstract {
   private static final Set<String> POLLED_PATHS =
       Set.of("/v1/backups", "/v1/pins", "/v1/volumes", "/v1/digest", "/v1/offline/session");
 
+  /** A restored device asks for these again, from a session that has seen the lost ones. */
+  private static final Set<String> RESTRICTION_PATHS =
+      Set.of("/v1/volumes/exclude", "/v1/volumes/settings");
+
   /** They work while a restored device withholds its tree, to repair it or to read its disks. */
   private static final List<String> TREELESS_PATHS =
       List.of(
@@ -139,7 +143,9 @@ final class Dispatcher extends Handler.Abstract {
         if (!allowStale && TREELESS_PATHS.stream().noneMatch(route.path()::startsWith)) {
           sessions.awaitCurrentTree();
         }
-        sessions.awaitReadable(requestToken, allowStale);
+        boolean mayRepeatRestriction =
+            RESTRICTION_PATHS.contains(route.path()) && replica.getRollbackStatus().isRestricted();
+        sessions.awaitReadable(mayRepeatRestriction ? null : requestToken, allowStale);
       }
       Response target =
           route.checksSession()

@@ -337,12 +337,19 @@ public final class VerifiedFiles implements LocalFiles {
         : createUnavailableFailure(path, cause);
   }
 
-  private static boolean hasChangedOnDisk(ScannedVolume scanner, Revision winner, VolumePath path) {
+  private boolean hasChangedOnDisk(ScannedVolume scanner, Revision winner, VolumePath path) {
     try {
       FileStatus status = scanner.getFileSystem().readStatus(path);
       if (status == null) {
         // A scanner that waits for recovery has not checked that its disk is present.
-        return scanner.getState() == VolumeStatus.State.FAILED;
+        return scanner.getState() == VolumeStatus.State.FAILED
+            || (scanner.getState() == VolumeStatus.State.WAITING
+                && AbsentDisks.isOnPresentDisk(
+                    replica.getSnapshot(),
+                    scanner.getBaselines(),
+                    scanner.getFileSystem(),
+                    winner.key().subject(),
+                    path));
       }
       Baseline baseline = scanner.getBaselines().find(winner.key().subject());
       if (status.size() != winner.body().size()

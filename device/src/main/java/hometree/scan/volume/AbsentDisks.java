@@ -1,5 +1,6 @@
 package hometree.scan.volume;
 
+import java.io.IOException;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.Revision;
@@ -33,6 +34,33 @@ public final class AbsentDisks {
         if (status != null && status.identity() != baseline.identity()) {
           return true;
         }
+      }
+      winner = Records.findLiveWinner(snapshot, winner.body().parent());
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether the disk that had the absent {@code entry} at {@code path} is provably present:
+   * the nearest ancestor that exists is the recorded directory, and no mount point is below it.
+   */
+  public static boolean isOnPresentDisk(
+      ReplicaSnapshot snapshot,
+      BaselineTable baselines,
+      VolumeFileSystem fileSystem,
+      Id entry,
+      VolumePath path)
+      throws IOException {
+    Revision winner = Records.findLiveWinner(snapshot, entry);
+    for (VolumePath ancestor = path; winner != null && !ancestor.isRoot(); ) {
+      ancestor = ancestor.getParent();
+      Baseline baseline = baselines.find(winner.body().parent());
+      FileStatus status = fileSystem.readStatus(ancestor);
+      if (status != null) {
+        return baseline != null && status.identity() == baseline.identity();
+      }
+      if (baseline == null || baseline.hasFlag(Baseline.MOUNT_POINT)) {
+        return false;
       }
       winner = Records.findLiveWinner(snapshot, winner.body().parent());
     }
