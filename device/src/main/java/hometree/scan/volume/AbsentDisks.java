@@ -1,6 +1,5 @@
 package hometree.scan.volume;
 
-import java.io.IOException;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.Revision;
@@ -10,6 +9,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
+import java.io.IOException;
 
 /** An empty mount point has its own permissions, which say nothing about the disk's files. */
 public final class AbsentDisks {
