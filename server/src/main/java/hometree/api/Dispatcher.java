@@ -143,9 +143,12 @@ final class Dispatcher extends Handler.Abstract {
         if (!allowStale && TREELESS_PATHS.stream().noneMatch(route.path()::startsWith)) {
           sessions.awaitCurrentTree();
         }
-        boolean mayRepeatRestriction =
-            RESTRICTION_PATHS.contains(route.path()) && replica.getRollbackStatus().isRestricted();
-        sessions.awaitReadable(mayRepeatRestriction ? null : requestToken, allowStale);
+        if (RESTRICTION_PATHS.contains(route.path())
+            && replica.getRollbackStatus().isRestricted()) {
+          sessions.awaitReadable(null, allowStale);
+        } else {
+          sessions.awaitReadable(requestToken, allowStale);
+        }
       }
       Response target =
           route.checksSession()
