@@ -67,7 +67,42 @@ The first listings of 5 to 39 s in the final check were partly the checker's: it
 
 ## After the waits of 0.5.0
 
-**Question for a run on 32 cores.** What does a restored device lack, how long does it wait, and which kinds of request miss the deadlines of P2?
-**For the next run.** Every start had rebuilt its index. Which violations remain once an image is written under load?
-**For the third.** Do reads still wait for the owner's scanner once its commits overtake the peers' messages?
-**For the last.** What fails with all these fixes and the others of that day?
+The question for each run, on a 32-core virtual machine of its own:
+
+- 11: What does a restored device lack, how long does it wait, and which kinds of request miss the deadlines of P2?
+- 12: Every start had rebuilt its index. Which violations remain once an image is written under load?
+- 13: Do reads still wait for the owner's scanner once its commits overtake the peers' messages?
+- 14: What fails with all these fixes?
+
+The check was unchanged. Runs 11 to 13 took a thread dump of each device every 4 s. Each is one run, so the counts are noisy.
+
+| Run | Adds | P2 violations; of them listings | Slowest listing request | Writes | A restored and a wiped phone were ready after | Files equal the disks |
+|---|---|---|---|---|---|---|
+| `f1aa1d03` | | 255 | 11.7 s | | Three mounts never started | |
+| 11 | [Shorter waits](bugs/restored-device-refuses-its-mount.md) | 87; 70 | 12.3 s | 11,608 | 56 s; 19 s | Yes |
+| 12 | [Images under load](bugs/busy-device-never-stores-its-index.md). Steal time was 20 times that of run 11 | 141; 73 | 14.4 s | 8,633 | 51 s; 20 s | Yes |
+| 13 | [Commits overtake messages](bugs/commits-wait-behind-peers-messages.md) | 48; 36 | 7.9 s | 13,824 | 58 s; **88 s** | [**Late**](bugs/checksum-collision-fails-every-checkpoint.md), with 26 violations of P1 |
+| 14 | That fix, shared checks of one file, and `a7c2dbcc` | 74; 45 | 8.6 s | 12,612 | 59 s; 25 s | Yes |
+
+Readiness counts from the last restart. **Run 14 fails P2 and P4, and has no violation of P1 or P3.** With an image, a device listened 2 to 6 s after its restart, where it had needed 6 to 11 s. The two that had been restored shortly before needed 9 and 10 s.
+
+**P4.** All final trees, conflicts and listings of the synthetic volumes were equal. But the digests and tokens were still changing when the polling ended, 79 s after the last restart, and the final states date from up to 76 s.
+The comparers were still running. It was not shown that only their results arrived late, so the rule was not replaced. The restored phone's 59 s are those of its link, which carries the load's notes.
+
+| P2 in run 14 | Violations | Cause |
+|---|---|---|
+| Listings within 15 s of a start or a recovery | 41 | In the dumps of runs 11 and 12: names, clutter and copies that are not in the image, and Tika's table of media types. The mount's process is new too |
+| Other listings | 4 | Not traced |
+| Reads that waited 3 to 10 s | 16 | In those dumps: the owner's scanner and new streams, just after a start. Seven were in the partition that only one device bridges |
+| Reads of one restored phone's mount, each refused after 1.5 s | 11 | Its saved session had seen a lost change, which is refused until `sync accept-stale` |
+| Rescans of a wiped device | 2 | Its volume waited for a member without power |
+
+| Cores in use, run 14 | 0 to 110 s | 118 to 145 s, after all had lost power | 221 to 281 s |
+|---|---|---|---|
+| The 8 computers | 12.6 | 11.8 | 9.2 |
+| Their requests; blocking work, with the scanners; applying; compilers | 29%; 15%; 10%; 8% | 20%; 17%; 6%; 27% | 17%; 28%; 2%; 3% |
+| The 6 phones, of their 12 cores | 8.2 | 8.6 | 4.4 |
+| The same shares | 33%; 13%; 11%; 9% | 24%; 15%; 7%; 26% | 23%; 7%; 6%; 8% |
+| Drivers; mounts; link emulators | 2.7; 1.1; 1.3 | 3.9; 1.4; 0.7 | 2.2; 0; 0.4 |
+
+Each device's threads waited for a core about twice as long as they ran.
