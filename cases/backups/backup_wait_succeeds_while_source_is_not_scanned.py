@@ -3,7 +3,6 @@
 The disk of the laptop's state directory is full, so its volume is `failed` and a new file is not listed. The state of a
 backup is derived from the tree alone, and ignores the state of the source's volume. `--control` leaves the disk free.
 """
-# Expected failure: backup wait exits with 0
 from core_support import IS_CONTROL, create_volume
 from household import wait_for_convergence, wait_until
 from network_support import run_case

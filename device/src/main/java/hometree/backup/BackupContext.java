@@ -5,6 +5,7 @@ import hometree.managed.ManagedDirectory;
 import hometree.model.Id;
 import hometree.replica.Replica;
 import hometree.runtime.Scheduler;
+import hometree.scan.VolumeManager;
 import hometree.tree.service.Tree;
 import java.time.InstantSource;
 import java.util.function.BooleanSupplier;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param isWithdrawn whether a file is no longer shared, so that its copies are private
  * @param isReady whether the replica is complete and accepts changes
  * @param isMetered whether transfers that nobody waits for are held
+ * @param volumes those that are attached here
  */
 public record BackupContext(
     Replica replica,
@@ -28,5 +30,6 @@ public record BackupContext(
     Predicate<Id> isWithdrawn,
     BooleanSupplier isReady,
     BooleanSupplier isMetered,
+    VolumeManager volumes,
     Scheduler scheduler,
     InstantSource clock) {}

@@ -99,7 +99,7 @@ public final class BackupService implements AutoCloseable {
     } else {
       writeDefinition(backup);
     }
-    return BackupStatus.describeBackup(context.tree().getView(), context.content(), backup);
+    return BackupStatus.describeBackup(context.tree().getView(), context, backup);
   }
 
   /** Returns the backups of {@code path} on the volume of {@code target}; null selects any. */
@@ -109,7 +109,7 @@ public final class BackupService implements AutoCloseable {
     return selectBackups(view, path, target).stream()
         .filter(
             backup -> path != null || host.isHostOf(backup) || !backup.isSourceWithheld(view, self))
-        .map(backup -> BackupStatus.describeBackup(view, context.content(), backup))
+        .map(backup -> BackupStatus.describeBackup(view, context, backup))
         .toList();
   }
 

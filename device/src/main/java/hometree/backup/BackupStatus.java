@@ -8,6 +8,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Volume;
+import hometree.scan.status.VolumeStatus;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import hometree.tree.copies.BackupCopies;
@@ -18,11 +19,12 @@ import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The state of a backup, which every device derives from replicated records alone.
+ * The state of a backup, which a device derives from replicated records and from its own scanners.
  *
  * @param path the current path of the source
  * @param targetPath the path of the managed volume
  * @param isHostReachable whether this device could read from the backup now
+ * @param isScanning whether this device's first scan of a part of the source is still listing files
  * @param missing the files without a current copy, by the device or drive that has them
  */
 public record BackupStatus(
@@ -31,6 +33,7 @@ public record BackupStatus(
     String targetPath,
     String host,
     boolean isHostReachable,
+    boolean isScanning,
     long fileCount,
     long byteCount,
     List<MissingFiles> missing,
@@ -51,7 +54,8 @@ public record BackupStatus(
 
   private static final int MAX_EXAMPLE_COUNT = 10;
 
-  static BackupStatus describeBackup(TreeView view, ContentService content, Backup backup) {
+  static BackupStatus describeBackup(TreeView view, BackupContext context, Backup backup) {
+    ContentService content = context.content();
     ReplicaSnapshot snapshot = view.getSnapshot();
     RecordTable table = snapshot.getTable();
     Volume volume = Objects.requireNonNull(snapshot.getHousehold().volumes().get(backup.volume()));
@@ -59,17 +63,33 @@ public record BackupStatus(
     boolean isHeld = snapshot.getHousehold().isActive(volume.host()) && !backup.isOrphan(snapshot);
     RoaringBitmap rows = new RoaringBitmap();
     Entry source = backup.findSource(view);
+    List<VolumeStatus> localVolumes = List.of();
     try {
       if (source == null) {
         report = report.withProblem(backup.describeMissingSource(snapshot));
       } else {
-        new SourceFiles(view, source).listings.forEach(listing -> rows.or(listing.rows()));
+        SourceFiles files = new SourceFiles(view, source);
+        files.listings.forEach(listing -> rows.or(listing.rows()));
+        localVolumes =
+            context.volumes().listVolumes().stream()
+                .filter(
+                    each -> !each.id().equals(backup.volume()) && files.mayListVolume(each.id()))
+                .toList();
       }
     } catch (HometreeException e) {
       if (e.getCode() != ErrorCode.INVALID_REQUEST) {
         throw e;
       }
       report = report.withProblem(e.getMessage());
+    }
+    for (VolumeStatus local : localVolumes) {
+      String problem = context.volumes().findRecordingProblem(local.id());
+      if (!backup.isStopped() && problem != null) {
+        report =
+            report.withProblem(
+                "changes in volume \"%s\" are not listed, and so not copied: %s"
+                    .formatted(local.name(), problem));
+      }
     }
     if (backup.isOrphan(snapshot)) {
       report = report.withProblem(backup.describeRemovedVolume());
@@ -98,6 +118,10 @@ public record BackupStatus(
         target == null ? volume.name() : Objects.requireNonNull(target.path()),
         snapshot.getHousehold().getDeviceName(volume.host()),
         !content.isOffline(backup.volume(), volume.host()),
+        !backup.isStopped()
+            && localVolumes.stream()
+                .anyMatch(each ->
+                    each.state() == VolumeStatus.State.SCANNING && each.lastScanMillis() == 0),
         fileCount,
         byteCount,
         missingRows.values().stream().map(each -> describeMissing(view, content, each)).toList(),

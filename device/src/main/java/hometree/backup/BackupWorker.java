@@ -31,7 +31,7 @@ final class BackupWorker implements AutoCloseable {
   private static final Duration START_TIME = Duration.ofSeconds(10);
 
   private static final String UNMANAGED_DISK_PROBLEM =
-      "its volume's disk is not marked as managed, so no copy counts; on its host, empty that directory and run `hometree volume accept`, or remove the volume and add the former disk";
+      "its volume's disk is not marked as managed, so no copy counts; on its host, run `hometree volume add PATH --name NAME --managed` to let hometree write there";
 
   final String id;
   final Id volume;

@@ -114,6 +114,18 @@ final class SourceFiles {
     return !fieldTests.isEmpty();
   }
 
+  /** Returns whether a new file of {@code volume} can join the source. */
+  boolean mayListVolume(Id volume) {
+    return listingsById.containsKey(volume)
+        || (source != null && source.volume().equals(volume))
+        || listings.stream()
+            .anyMatch(listing ->
+                listing.findRule() != null
+                    || (listing.node() != null
+                        && listing.topRows().stream()
+                            .anyMatch(row -> view.getRowAccess().findVolume(row).equals(volume))));
+  }
+
   /** Returns whether the property {@code field}, unless it is a link, can change the entries. */
   boolean dependsOnField(String field) {
     return fieldTests.stream().anyMatch(test -> test.test(field));

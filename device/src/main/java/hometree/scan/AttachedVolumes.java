@@ -289,6 +289,12 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   @Override
+  public @Nullable String findRecordingProblem(Id volume) {
+    VolumeScanner scanner = scanners.get(volume);
+    return scanner == null ? null : scanner.findRecordingProblem();
+  }
+
+  @Override
   public List<VolumeStatus> listVolumes() {
     return listActiveScanners().stream()
         .map(VolumeScanner::getStatus)

@@ -115,6 +115,9 @@ public interface VolumeManager extends AutoCloseable {
   /** Changes what {@code volume} leaves out, and starts scanning it in the background. */
   VolumeStatus updateOptions(String volume, UnaryOperator<IgnoreOptions> update);
 
+  /** Returns why the changes of {@code volume} on this device are not being recorded, or null. */
+  @Nullable String findRecordingProblem(Id volume);
+
   /** Returns the attached volumes in name order. Does no I/O. */
   List<VolumeStatus> listVolumes();
 

@@ -100,6 +100,9 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   /** Whether the last check has found the volume's current disk. A failed commit keeps it. */
   private volatile boolean hasCheckedDisk;
 
+  /** Why the scan last failed, until a later one has recorded every change. */
+  private volatile @Nullable String failure;
+
   private boolean isRunning;
   private boolean areBaselinesLoaded;
 
@@ -213,6 +216,14 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
         && !snapshot.getHousehold().retiredVolumes().contains(context.volume())
         && ManagedFlag.isManaged(snapshot, context.volume())
         && hasCheckedDisk;
+  }
+
+  /** Returns why changes on the attached disk are not recorded, also during a retry, or null. */
+  @Nullable String findRecordingProblem() {
+    Activity current = activity;
+    return current.state() == State.FAILED || current.state() == State.WAITING
+        ? current.message()
+        : failure;
   }
 
   boolean isPortable() {
@@ -563,6 +574,9 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     }
     State state =
         !scheduler.isIdle() ? State.SCANNING : datePass.isIdle() ? State.IDLE : State.READING_DATES;
+    if (state != State.SCANNING) {
+      failure = null;
+    }
     if (state != activity.state()) {
       activity = new Activity(state, null);
     }
@@ -617,6 +631,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     }
     boolean hasStateChanged = isRunning || reason.state() != activity.state();
     isRunning = false;
+    failure = reason.state() == State.FAILED ? reason.message() : null;
     activity = reason;
     schedule.postponeProbe(reason.isAwaitingRecovery());
     scheduler.abandonPasses();

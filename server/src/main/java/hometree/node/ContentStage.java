@@ -63,6 +63,7 @@ record ContentStage(
                     file -> !evictor.selectWithdrawn(List.of(file)).isEmpty(),
                     () -> peers.allows(Capability.RECORD),
                     peers.meteredLink()::isMetered,
+                    volumes.manager(),
                     scheduler,
                     InstantSource.system())));
     return new ContentStage(content, evictor, pins, backups);

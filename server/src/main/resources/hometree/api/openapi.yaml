@@ -1554,6 +1554,7 @@ components:
                     version_count: { type: integer }
                     version_bytes: { type: integer }
                     damaged_count: { type: integer }
+                    scanning: { type: boolean, description: "Whether this device has yet to finish its first scan of the source since its start, so that files may be unlisted" }
                     expiry_suspended: { type: boolean }
                     unaccepted_count: { type: integer, description: The overwritten or deleted files that have suspended expiry }
                     problem: { type: [string, "null"] }

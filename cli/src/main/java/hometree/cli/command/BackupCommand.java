@@ -115,11 +115,18 @@ final class BackupCommand {
         long copiedCount =
             sumField(response.path("backups").valueStream().toList(), "file_count") - missingCount;
         // Files that keep changing make the count fall and rise without end.
-        if (copiedCount > maxCopiedCount
+        boolean isScanning =
+            response
+                .path("backups")
+                .valueStream()
+                .anyMatch(backup -> backup.path("scanning").asBoolean());
+        if (isScanning
+            || copiedCount > maxCopiedCount
             || incomplete.stream().anyMatch(BackupCommand::canProgress)) {
           activeTime = startTime;
         }
-        if (incomplete.isEmpty() || startTime.minus(activeTime).compareTo(STALL_TIMEOUT) > 0) {
+        if ((incomplete.isEmpty() && !isScanning)
+            || startTime.minus(activeTime).compareTo(STALL_TIMEOUT) > 0) {
           break;
         }
         maxCopiedCount = Math.max(maxCopiedCount, copiedCount);
@@ -323,6 +330,9 @@ final class BackupCommand {
     }
     if (!backup.path("reachable").asBoolean()) {
       notes.add(backup.path("to").asText() + " is unreachable");
+    }
+    if (backup.path("scanning").asBoolean()) {
+      notes.add("this device is still scanning it, and may find more files");
     }
     if (backup.hasNonNull("problem")) {
       notes.add(backup.path("problem").asText());

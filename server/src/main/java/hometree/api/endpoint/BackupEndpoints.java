@@ -119,6 +119,7 @@ public final class BackupEndpoints implements Endpoints {
     json.writeStringField("to", status.targetPath());
     json.writeStringField("host", status.host());
     json.writeBooleanField("reachable", status.isHostReachable());
+    json.writeBooleanField("scanning", status.isScanning());
     json.writeStringField(
         "state",
         status.backup().isStopped()
