@@ -37,6 +37,7 @@ Each file records one design decision: the problem, every option with its number
 - [A cache with no index to keep consistent](content-cache.md)
 - [Admission chains in the handshake](admission-chains.md)
 - [Expelling a stolen device](recovery-key.md)
+- [Port mapping without a library](port-mapping.md)
 - [Peer connections](peer-transport.md)
 - [Read-ahead that does not delay metadata](content-read-ahead.md)
 - [Reading from a device that accepts no connection](dial-back.md)
@@ -96,6 +97,7 @@ Each file records one design decision: the problem, every option with its number
 
 ## The store, the index and the tree
 
+- [The cost of one entry](cost-of-one-entry.md)
 - [Ageing: what grows with the years](ageing.md)
 - [An index that is stored whole](stored-index.md)
 - [Bugs of the store, folders and commands](store-and-folder-bugs.md)
