@@ -10,3 +10,5 @@ The file has no copy. A full disk is also the usual reason to delete originals.
 **Fix.** None yet.
 
 **Test.** `cases/backups/backup_wait_succeeds_while_source_is_not_scanned.py`, which is expected to fail.
+
+`cases/backups/backup_wait_on_host_ignores_failed_owner.py` is the expected failure for a wait on another device.
