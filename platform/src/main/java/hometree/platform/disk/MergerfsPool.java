@@ -82,24 +82,25 @@ public final class MergerfsPool {
   }
 
   /**
-   * Creates {@code directory} and its ancestors, with their permissions, on the branch that holds
+   * Creates {@code directory} and its ancestors, with their permissions, on each branch that holds
    * {@code entry}. Returns false outside a pool.
    */
   public static boolean cloneDirectory(Path directory, Path entry) throws IOException {
-    String branch = tryReadAttribute(entry, "basepath");
     String relativePath = tryReadAttribute(directory, "relpath");
-    if (branch == null || relativePath == null) {
+    if (relativePath == null) {
       return false;
     }
     Path suffix = Path.of("/").relativize(MountTable.parsePath(relativePath));
-    Path clone = MountTable.parsePath(branch);
-    int remainingCount = suffix.getNameCount();
-    for (Path name : suffix) {
-      clone = clone.resolve(name);
-      remainingCount--;
-      if (!Files.isDirectory(clone, LinkOption.NOFOLLOW_LINKS)) {
-        Path original = directory.resolve("../".repeat(remainingCount) + ".");
-        Files.copy(original, clone, StandardCopyOption.COPY_ATTRIBUTES);
+    for (Path branch : listBranchesWith(entry)) {
+      Path clone = branch;
+      int remainingCount = suffix.getNameCount();
+      for (Path name : suffix) {
+        clone = clone.resolve(name);
+        remainingCount--;
+        if (!Files.isDirectory(clone, LinkOption.NOFOLLOW_LINKS)) {
+          Path original = directory.resolve("../".repeat(remainingCount) + ".");
+          Files.copy(original, clone, StandardCopyOption.COPY_ATTRIBUTES);
+        }
       }
     }
     return true;

@@ -45,11 +45,19 @@ final class LinuxDirectoryHandle extends PathDirectoryHandle {
   @Override
   public void renameEntry(FileName name, DirectoryHandle target, FileName targetName)
       throws IOException {
+    Path targetDirectory = ((LinuxDirectoryHandle) target).getDirectory();
+    // It reports success if one branch succeeds, which would split a directory.
+    if (MergerfsPool.listBranchDirectories(resolvePath(name)).size() > 1) {
+      try {
+        MergerfsPool.cloneDirectory(targetDirectory, resolvePath(name));
+      } catch (IOException unwritableBranch) {
+        // Under the other policies, mergerfs creates the directory itself, as root.
+      }
+    }
     try {
       super.renameEntry(name, target, targetName);
     } catch (AtomicMoveNotSupportedException crossesDisks) {
-      if (!MergerfsPool.cloneDirectory(
-          ((LinuxDirectoryHandle) target).getDirectory(), resolvePath(name))) {
+      if (!MergerfsPool.cloneDirectory(targetDirectory, resolvePath(name))) {
         throw crossesDisks;
       }
       super.renameEntry(name, target, targetName);
