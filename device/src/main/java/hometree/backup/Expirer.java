@@ -4,6 +4,7 @@ import hometree.index.Household;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.Volume;
+import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import hometree.tree.identity.Exclusions;
 import hometree.tree.name.TreePaths;
@@ -154,17 +155,26 @@ final class Expirer {
         && Exclusions.hasMark(context.replica().getSnapshot(), history.file());
   }
 
-  /** An exclusion raises no alarm, so its copies stay until a file is shared at its path again. */
+  /** An exclusion raises no alarm, so its copies stay until its content is shared at its path. */
   private boolean isStillUnshared(FileHistory history) {
     if (history.spans().isEmpty() || !isExcluded(history)) {
       return false;
     }
     TreeView view = context.tree().getBackgroundView();
     Backup backup = Backup.find(view.getSnapshot(), backupId);
-    return backup == null
-        || view.find(
-                TreePaths.joinPath(backup.getCurrentPath(view), history.spans().getLast().path()))
-            == null;
+    Entry shared =
+        backup == null
+            ? null
+            : view.find(
+                TreePaths.joinPath(backup.getCurrentPath(view), history.spans().getLast().path()));
+    Copy last = history.findNewestIntactCopy();
+    if (shared == null || last == null) {
+      return shared == null;
+    }
+    FileHistory successor = catalog.index.findHistory(shared.recordId());
+    return successor == null
+        || successor.copies().stream()
+            .noneMatch(copy -> !copy.isDamaged() && copy.sha256().equals(last.sha256()));
   }
 
   private boolean isRecorded(FileHistory planned) {
