@@ -3,7 +3,6 @@
 The laptop's directory is restored from an earlier copy, so its volume is `old_copy`, and a new file is not listed.
 `VolumeScanner.findRecordingProblem` knows only the states `failed` and `waiting`. `--control` restores nothing.
 """
-# Expected failure: backup wait exits with 0
 import shutil
 
 from core_support import IS_CONTROL, create_volume, stop_process
