@@ -221,7 +221,9 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   /** Returns why changes on the attached disk are not recorded, also during a retry, or null. */
   @Nullable String findRecordingProblem() {
     Activity current = activity;
-    return current.state() == State.FAILED || current.state() == State.WAITING || current.state() == State.OLD_COPY
+    return current.state() == State.FAILED
+            || current.state() == State.WAITING
+            || current.state() == State.OLD_COPY
         ? current.message()
         : failure;
   }
