@@ -1,7 +1,8 @@
 """Files that were overwritten while they were ignored keep their good copies when they are shared again.
 
 Promise: an overwritten file's version stays for `--keep-days`, and a mass overwrite suspends expiry (docs/backups.md).
-Trigger: a directory is ignored for longer than `--keep-days`, its files are replaced by renames, and the pattern is removed.
+Trigger: a directory is ignored for longer than `--keep-days`, its files are replaced by renames, and the
+pattern is removed.
 The new files have new IDs, and LossCounts skips the former ones, so no alarm protects them. --control ignores nothing.
 """
 

@@ -6,7 +6,8 @@ a side gets back its own last value if an edit on the other side replaced it.
 Trigger: two files share their annotations. An offline laptop saves a note on each, while a desktop detaches the first.
 With `--control` the laptop syncs before the detachment.
 
-Cause (read in the code): MisplacedEdits examines only leaves, whereas Detachment.findOverwrittenValue reads the history.
+Cause (read in the code): MisplacedEdits examines only leaves, whereas Detachment.findOverwrittenValue reads
+the history.
 """
 # Expected failure: expected the notes ['signed', 'obsolete']
 
